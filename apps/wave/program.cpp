@@ -54,7 +54,7 @@ int run_program(int argc, char** argv) {
     if (const auto arguments = parse_arguments(team, argc, argv)) {
       const auto& [run_file, out, overrides] = *arguments;
       const RunFile file(team, run_file, out, overrides);
-      run_job(team, file.settings(), out, since_start);
+      run_job(team, file, out, since_start);
       file.note_finished();
     }
   } catch (const std::exception& exception) {

@@ -95,7 +95,11 @@ Items broadcast_items(Items items, int from, MPI_Comm comm) {
   std::array<std::uint64_t, 2> header{items.size(), checksum(std::as_bytes(std::span(items)))};
   MPI_Bcast(header.data(), 2, MPI_UINT64_T, from, comm);
   items.resize(header[0]);
-  MPI_Bcast(items.data(), static_cast<int>(std::span(items).size_bytes()), MPI_BYTE, from, comm);
+  for (auto rest = std::as_writable_bytes(std::span(items)); !rest.empty();) {
+    const auto count = std::min<std::size_t>(rest.size(), 1 << 30);
+    MPI_Bcast(rest.data(), static_cast<int>(count), MPI_BYTE, from, comm);
+    rest = rest.subspan(count);
+  }
   require_whole(std::as_bytes(std::span(items)), header[1]);
   return items;
 }
@@ -144,6 +148,16 @@ void Team::sum_to_root(std::span<double> values) const {
 
 std::string Team::broadcast(std::string text, int from) const {
   return broadcast_items(std::move(text), from, comm_);
+}
+
+std::string Team::give_to_machines(std::string text, int from) const {
+  if (max(rank_ == from && !text.empty() ? 1 : 0) == 0) return {};
+  MPI_Comm firsts = MPI_COMM_NULL;
+  MPI_Comm_split(comm_, is_first_on_machine() ? 0 : MPI_UNDEFINED, rank_ == from ? 0 : 1, &firsts);
+  if (firsts == MPI_COMM_NULL) return {};
+  text = broadcast_items(std::move(text), 0, firsts);
+  MPI_Comm_free(&firsts);
+  return text;
 }
 
 template <class Item>

@@ -40,6 +40,8 @@ class Team {
   /// Leaves the sums on the root.
   void sum_to_root(std::span<double> values) const;
   [[nodiscard]] std::string broadcast(std::string text, int from = 0) const;
+  /// From the first rank of one machine to that of each. Other ranks get nothing.
+  [[nodiscard]] std::string give_to_machines(std::string text, int from) const;
   template <class Item>
   [[nodiscard]] std::vector<Item> broadcast(std::vector<Item> list) const;
   /// Every rank's bytes on the root, and nothing elsewhere. At most 2 GiB in all.

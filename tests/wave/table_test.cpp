@@ -28,6 +28,8 @@ TEST(Table, ReadsWhatASpreadsheetSaves) {
            "\xef\xbb\xbfx_m,z_m,,\r\n1250.5,8,,\r\n,,,\r\n3,-0.25,,\r\n",
            "sep=;\rLine 7, \"north\r\rZ (m);X (m)\r8;1250,500\r-0,25;3,000\r",
            "note,x_m,z_m\n\"a, \"\"b\"\"\nc\", \"1250.5\" ,+8\n5\" caf\xe9,3,-2.5E-01\n",
+           "# x_m z_m\n1250.5 8\n3 -0.25\n", "# x_m z_m\n1 1250.5 8\n2 3 -0.25\n",
+           "x_m,z_m,shot\n1250.5,8,\n3,-0.25,7\n",
            "  x_m    z_m\n1250.5   8\n# a remark\n   3   -0.25\n"}) {
     EXPECT_EQ(reading(text), "(1250.5 8)(3 -0.25)") << text;
   }
@@ -44,6 +46,8 @@ TEST(Table, NamesTheLineAndTheCause) {
            {"x_m,z_m\n1,5,2\n", "line 2: it has 3 cells"},
            {"x_m,z_m\n1,\"2\n3,4\n", "line 2: a quote is not closed"},
            {"x_m,z_m\n#DIV/0!,2\n3,4\n", "line 2: x_m is \"#DIV/0!\""},
+           {"x_m,z_m,shot\n900,8,\n1,250,8,\n", "line 3: it has 4 cells"},
+           {"x_m,z_m,shot\n1,2,3\n2,3\n", "line 3: shot is empty"},
            {"x_m,z_m\n1,nan\n", "line 2: z_m is \"nan\""},
            {"x_m,z_m\n\"1,250.5\",2\n", "line 2: x_m is \"1,250.5\", which is no plain"},
            {"x_m;z_m\n900;8\n1.250;8\n", "line 3: x_m is \"1.250\", where"},
@@ -51,6 +55,17 @@ TEST(Table, NamesTheLineAndTheCause) {
            {"name,x_m,z_m\n#1,2,3\n", "line 2: it could be a comment or a row"}}) {
     EXPECT_THAT(reading(text), testing::HasSubstr(message));
   }
+}
+
+TEST(Table, KeepsTheDecimalCommasOfALoneColumn) {
+  const auto first = [](const char* text, std::optional<char> decimal) {
+    return Table({"t.csv", decimal}, text, {"amplitude"}).at(0, "amplitude");
+  };
+  for (const auto decimal : {std::optional(','), std::optional<char>()}) {
+    EXPECT_EQ(first("amplitude\n1,25\n-3\n", decimal), 1.25);
+    EXPECT_THROW(first("Amplitude, bar\n1,25\n-3\n", decimal), sbx::Error);
+  }
+  EXPECT_EQ(first("amplitude,gun\n1,25\n", '.'), 1);
 }
 
 TEST(Stencil, ReadsWavesOfThreeNodesOrMore) {

@@ -223,7 +223,7 @@ SETTLED: dict[str, tuple[Writer, str, Keys]] = {
     "deepest.h5": (h5({"vp": UP}, note="The deepest plane is first"), "note", BOTTOM),
     "flag.h5": (h5({"vp": UP}, z_up=True), "z_up", BOTTOM),
     "json.h5": (h5({"vp": V}, metadata='{"name": "a", "dz": 10}'), "dz", ANY_SPACING | ANY_OTHERS),
-    "text.h5": (h5({"vp": UP, "z": AT, "z_direction": "up"}), "z_direction", BOTTOM),
+    "text.h5": (h5({"vp": UP, "z_direction": "up"}), "z_direction", BOTTOM),
     "record.h5": (h5({"vp": V, "grid": np.array([(20, 5)], [("dx", "f8"), ("dz", "f8")])}), "dz",
                   ANY_SPACING),
     "points.h5": (h5({"vp": V, "xyz": np.stack([X, Y, Z], -1)}), "xyz",

@@ -1,14 +1,17 @@
 """Machines with a disk each: their inputs must be alike, and one has the summary."""
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
 import h5py
+import numpy as np
 import pytest
 
 from tests.support.mpirun import MPIEXEC
-from tests.wave.solver import (ENVIRONMENT, launch, refusal, rough_speeds, small_shot, summary,
-                               wait, write_run)
+from tests.wave.solver import (ENVIRONMENT, exact_outputs, launch, refusal, rough_speeds,
+                               small_shot, solve, start, summary, wait, write_run)
+from tests.wave.test_wave_survey import write_survey
 
 KEYS = small_shot(steps=20)
 
@@ -52,6 +55,47 @@ def test_a_restart_reads_the_file_that_a_script_has_written_for_its_next_run(
                     "sbx-wave", "run.toml", "--out", "out"], cwd=tmp_path,
                    env=os.environ | ENVIRONMENT, check=True, timeout=300)
     assert [summary(tmp_path / name)["steps"] for name in ("first", "out")] == [20, 7]
+
+
+def restart_on(machine: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """As a launcher does, whose files for the job are in that folder."""
+    monkeypatch.setenv("SBX_JOB", "job")
+    monkeypatch.setenv("SBX_JOB_START", str(int(os.environ.get("SBX_JOB_START", 0)) + 1))
+    monkeypatch.setenv("SBX_JOB_ROLL", str(machine / "roll"))
+
+
+def fail_at_the_end(run: Path, out: Path, traces: Path) -> None:
+    (traces / "in the way").mkdir(parents=True)
+    wait(start(run, out, [1, 2]), 70)
+    shutil.rmtree(traces)
+
+
+@pytest.mark.parametrize("second", [0, 1], ids=["same machine", "spare"])
+def test_a_restart_keeps_the_tables_and_the_wavelet(tmp_path: Path, disks: list[Path], second: int,
+                                                    monkeypatch: pytest.MonkeyPatch) -> None:
+    np.save(tmp_path / "w.npy", [0.0, 1, -2, 1])
+    run = write_survey(tmp_path, steps=20, wavelet={"file": "w.npy", "interval_s": 0.003})
+    whole, out = solve(run, tmp_path / "whole", [1]), tmp_path / "out"
+    restart_on(disks[0], monkeypatch)
+    fail_at_the_end(run, out, out / "shot_0003/traces.npy")
+    np.save(tmp_path / "w.npy", [0.0, 5])
+    (tmp_path / "shots.csv").write_text("shot,x_m,y_m,z_m\n99,1,2,3\n")
+    (tmp_path / "receivers.csv").unlink()
+    restart_on(disks[second], monkeypatch)
+    solve(run, out, [2, 1])
+    for shot in whole.glob("shot_*"):
+        assert exact_outputs(out / shot.name) == exact_outputs(shot)
+
+
+def test_spares_with_no_copy_refuse_an_edited_run_file(tmp_path: Path, disks: list[Path],
+                                                       monkeypatch: pytest.MonkeyPatch) -> None:
+    keys, out = KEYS | {"checkpoint_every_s": 600}, tmp_path / "out"
+    restart_on(disks[0], monkeypatch)
+    fail_at_the_end(write_run(tmp_path, keys), out, out / "traces.npy")
+    (out / ".inputs").unlink(missing_ok=True)
+    restart_on(disks[1], monkeypatch)
+    edited = write_run(tmp_path, keys | {"steps": 30})
+    assert "has changed since this job began" in refusal(start(edited, out, [1, 2]))
 
 
 def test_a_run_file_may_be_missing_on_a_machine_but_not_differ(disks: list[Path]) -> None:

@@ -7,7 +7,7 @@ import pytest
 import segyio
 
 from tests.wave.solver import (Array, Keys, exact_outputs, refusal, small_shot, solve, start,
-                               write_run)
+                               summary, write_run)
 from tests.wave.test_wave_survey import RICKER, skipped, write_survey
 
 ONE_SHOT = "shot,x_m,y_m,z_m\n1,100,150,90\n"
@@ -116,3 +116,20 @@ def test_every_key_that_changes_a_result_is_in_a_shots_request(tmp_path: Path) -
     assert [key for key, value in CHANGES.items() if not is_noticed(key, value)] == []
     run.write_text(run.read_text().replace('receivers = { file = "receivers.csv" }', ""))
     assert is_noticed("receivers_m", [[160, 150, 90]])
+
+
+def test_a_blank_shot_is_all_shots_unless_it_could_be_the_one_above(tmp_path: Path) -> None:
+    shots = "shot,x_m,y_m,z_m,delay_s\n1,100,150,90,\n2,120,150,90,0.01\n"
+    receivers = "shot,x_m,y_m,z_m\n2,20,25,30\n,40,50,60\n"
+    out = solve(write_survey(tmp_path, shots, receivers, steps=2), tmp_path / "out", [2])
+    assert summary(out / "shot_0001")["receivers_m"] == [[40, 50, 60]]
+    assert summary(out / "shot_0002")["receivers_m"] == [[20, 25, 30], [40, 50, 60]]
+    run = write_survey(tmp_path, shots, receivers + "1,20,25,30\n")
+    assert "line 3: shot is blank" in refusal(start(run, tmp_path / "other", [1]))
+
+
+def test_a_finished_shot_is_taken_again_for_snapshots_that_it_lacks(tmp_path: Path) -> None:
+    run = write_survey(tmp_path, ONE_SHOT, ON_NODES, checkpoint_every_s=600)
+    out = solve(run, solve(run, tmp_path / "out", [2]), [2], snapshot_every_steps=50)
+    film = solve(run, tmp_path / "film", [2], snapshot_every_steps=50)
+    assert exact_outputs(out / "shot_0001") == exact_outputs(film / "shot_0001")

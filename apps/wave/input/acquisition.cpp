@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "input/wavelet_file.hpp"
-#include "model/copies.hpp"
 #include "physics/near_field.hpp"
 
 namespace wave {
@@ -82,16 +81,14 @@ bool warn_of_false_event(const Problem& problem, std::span<const Source> sources
 Acquisition::Acquisition(const Team& team, Settings settings)
     : team_(team), settings_(std::move(settings)) {
   auto& problem = settings_.problem;
-  // After a failure, any machine may have the root.
-  const auto on_root = [&](const TableFile& file, const std::function<void()>& read) {
-    require_same_file(team, file.path);
+  const auto on_root = [&](const std::function<void()>& read) {
     team.agree([&] {
       if (team.is_root()) read();
     });
   };
   if (const auto& file = settings_.wavelet_file) {
     auto& [first_s, interval_s, samples] = problem.wavelet;
-    on_root(file->table, [&] { problem.wavelet = read_wavelet(*file); });
+    on_root([&] { problem.wavelet = read_wavelet(*file); });
     const auto times = team.broadcast(std::vector{first_s, interval_s});
     problem.wavelet = {times[0], times[1], team.broadcast(std::move(samples))};
     settings_.wavelet->peak_hz = problem.wavelet.typical_hz();
@@ -106,10 +103,10 @@ Acquisition::Acquisition(const Team& team, Settings settings)
     });
   }
   if (const auto& file = settings_.shots_file) {
-    on_root(*file, [&] { read_shots(*file); });
+    on_root([&] { read_shots(*file); });
     shots_ = team.broadcast(std::move(shots_));
   }
-  if (const auto& file = settings_.receivers_file) on_root(*file, [&] { read_receivers(*file); });
+  if (const auto& file = settings_.receivers_file) on_root([&] { read_receivers(*file); });
   for (std::size_t i = 0;
        team.is_root() && !settings_.receivers_file && i < problem.receivers.size(); ++i) {
     if (warn_in_any_shot(problem.receivers[i], [&] { return fmt::format("receivers_m[{}]", i); }))
@@ -142,23 +139,34 @@ void Acquisition::read_shots(const TableFile& file) {
 
 void Acquisition::read_receivers(const TableFile& file) {
   const auto table = read_table(file, {"x_m", "y_m", "z_m"}, {"shot"});
-  const bool by_shot = table.find(0, "shot").has_value();
+  auto& of_all_shots = settings_.problem.receivers;
   bool has_warned = false;
+  std::optional<std::size_t> blank_below_a_shot;
   for (std::size_t row = 0; row < table.rows(); ++row) {
-    if (by_shot && !sources_.contains(shot_in(table, row)))
-      table.refuse(row, fmt::format("shot {} is in no table of shots", shot_in(table, row)));
-    auto& receivers = by_shot ? receivers_[shot_in(table, row)] : settings_.problem.receivers;
-    const Point& point = receivers.emplace_back(point_in(table, row, settings_.problem));
-    if (has_warned) continue;
     const auto name = [&] {
       return fmt::format("{}, line {}: the receiver", file.path.string(), table.line(row));
     };
-    has_warned =
-        by_shot ? warn_of_false_event(settings_.problem, sources_[shot_in(table, row)], point, name)
-                : warn_in_any_shot(point, name);
+    const Point point = point_in(table, row, settings_.problem);
+    if (!table.find(row, "shot")) {
+      if (!receivers_.empty()) blank_below_a_shot = row;
+      of_all_shots.push_back(point);
+      has_warned = has_warned || warn_in_any_shot(point, name);
+      continue;
+    }
+    if (blank_below_a_shot) {
+      table.refuse(*blank_below_a_shot,
+                   "shot is blank, which could mean the shot above or all shots; fill it in, or "
+                   "put the receivers of all shots first or last");
+    }
+    const auto shot = shot_in(table, row);
+    if (!sources_.contains(shot))
+      table.refuse(row, fmt::format("shot {} is in no table of shots", shot));
+    first_own_receiver_ = std::ssize(of_all_shots);
+    receivers_[shot].push_back(point);
+    has_warned = has_warned || warn_of_false_event(settings_.problem, sources_[shot], point, name);
   }
   for (const auto shot : shots_) {
-    if (by_shot && !receivers_.contains(shot))
+    if (of_all_shots.empty() && !receivers_.contains(shot))
       throw bad_input("{} has no receiver for shot {}", file.path.string(), shot);
   }
 }
@@ -169,7 +177,10 @@ Settings Acquisition::settings(std::optional<std::int64_t> shot) const {
   problem.shot = shot;
   if (shot) {
     if (team_.is_root()) problem.sources = sources_.at(*shot);
-    if (!receivers_.empty()) problem.receivers = receivers_.at(*shot);
+    if (const auto own = receivers_.find(*shot); own != receivers_.end()) {
+      problem.receivers.insert(problem.receivers.begin() + first_own_receiver_, own->second.begin(),
+                               own->second.end());
+    }
     problem.sources = team_.broadcast(std::move(problem.sources));
     if (auto& archive = settings.options.checkpoint.archive; !archive.empty())
       archive /= folder_of_shot(*shot);

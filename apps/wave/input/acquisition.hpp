@@ -34,7 +34,8 @@ class Acquisition {
   Settings settings_;
   std::vector<std::int64_t> shots_;
   std::map<std::int64_t, std::vector<Source>> sources_;
-  std::map<std::int64_t, std::vector<Point>> receivers_;  ///< Empty if all shots have the same.
+  std::map<std::int64_t, std::vector<Point>> receivers_;  ///< Those of one shot alone.
+  std::int64_t first_own_receiver_ = 0;                   ///< Their place among those of all shots.
 };
 
 }  // namespace wave

@@ -8,23 +8,21 @@
 #include <fstream>
 #include <iterator>
 #include <new>
+#include <nlohmann/json.hpp>
+#include <utility>
 
-#include "sbx/run.hpp"
+#include "file.hpp"
+#include "model/copies.hpp"
 
 namespace wave {
 namespace {
 
 namespace fs = std::filesystem;
 
-/// Stands in place of the text, for the rest of the job.
+/// Stands in place of the files, for the rest of the job.
 constexpr std::string_view kFinished = "finished";
-
-/// The launcher keeps it on this machine until the job ends. Empty under any other launcher.
-std::string path_of_copy(const std::string& command) {
-  const auto roll = variable("SBX_JOB_ROLL");
-  const auto key = variable("SBX_JOB") + '\n' + command;
-  return roll.empty() ? "" : fmt::format("{}-{:016x}", roll, XXH3_64bits(key.data(), key.size()));
-}
+/// In `--out`, for spares that take over after every machine with a copy is lost.
+constexpr const char* kSharedCopy = ".inputs";
 
 std::string read_copy(const std::string& path) {
   std::ifstream file(path);
@@ -37,6 +35,7 @@ void write_copy(const std::string& path, std::string_view text) {
   const auto staged = fmt::format("{}.{}", path, getpid());
   std::error_code ignored;
   if (std::ofstream(staged) << text << std::flush) fs::rename(staged, path, ignored);
+  fs::remove(staged, ignored);
 }
 
 void require_same_overrides(const Team& team, const std::string& overrides) {
@@ -85,27 +84,88 @@ Settings parse_once(const Team& team, const std::string& text, const fs::path& p
   return settings;
 }
 
+std::vector<TableFile*> tables_of(Settings& settings) {
+  std::vector<TableFile*> tables;
+  if (settings.wavelet_file) tables.push_back(&settings.wavelet_file->table);
+  if (settings.shots_file) tables.push_back(&*settings.shots_file);
+  if (settings.receivers_file) tables.push_back(&*settings.receivers_file);
+  return tables;
+}
+
+/// On the root. After a failure, any machine may have that.
+std::string read_table_alike(const Team& team, const fs::path& path) {
+  require_same_file(team, path);
+  std::string bytes;
+  team.agree([&] {
+    if (!team.is_root()) return;
+    const auto file = File::open(path);
+    bytes = file.head(file.size());
+  });
+  return bytes;
+}
+
+std::string digest_of(std::string_view text) {
+  return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
+}
+
 }  // namespace
 
+// A copy has a line that names the job's command, one with the start that wrote it, and then a CBOR
+// list of the run file and its tables.
 RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
                  const std::vector<std::string>& overrides) {
   const auto assignments = fmt::format("{}", fmt::join(overrides, " "));
   require_same_overrides(team, assignments);
-  if (team.is_first_on_machine()) {
-    copy_ = path_of_copy(fmt::format("{}\n{}\n{}\n{}", fs::current_path().string(), path.string(),
-                                     out.string(), assignments));
+  const auto command =
+      digest_of(fmt::format("{}\n{}\n{}\n{}\n{}", variable("SBX_JOB"), fs::current_path().string(),
+                            path.string(), out.string(), assignments));
+  // The launcher keeps such files on this machine until the job ends.
+  if (const auto roll = variable("SBX_JOB_ROLL"); team.is_first_on_machine() && !roll.empty()) {
+    own_copy_ = roll + '-' + command;
+    if (team.is_root()) shared_copy_ = out / kSharedCopy;
   }
-  // Its first line is the start that read it. Within one start, only a script gives it again.
-  const auto start = variable("SBX_JOB_START") + '\n';
-  const auto copy = read_copy(copy_);
-  const bool is_scripts = team.max(copy == kFinished || copy.starts_with(start) ? 1 : 0) > 0;
+  auto copy = read_copy(own_copy_);
+  if (team.max(copy.empty() ? 0 : 1) == 0) {
+    copy = read_copy(shared_copy_);
+    if (!copy.starts_with(command)) copy.clear();
+  }
+  // Within one start, only a script gives the command again.
+  const auto head = fmt::format("{}\n{}\n", command, variable("SBX_JOB_START"));
+  const bool is_scripts = team.max(copy == kFinished || copy.starts_with(head) ? 1 : 0) > 0;
   const auto holder = static_cast<int>(team.max(copy.empty() || is_scripts ? -1 : team.rank()));
-  const auto text = holder < 0 ? read_alike(team, path)
-                               : team.broadcast(copy.substr(copy.find('\n') + 1), holder);
-  settings_ = parse_once(team, text, path, overrides);
-  write_copy(copy_, is_scripts ? std::string(kFinished) : start + text);
+
+  std::string packed;
+  std::vector<std::string> files;
+  if (holder >= 0) {
+    packed = team.give_to_machines(copy.substr(copy.find('\n', command.size() + 1) + 1), holder);
+    team.agree([&] {
+      if (team.is_root()) nlohmann::json::from_cbor(packed).get_to(files);
+    });
+  } else {
+    files = {read_alike(team, path)};
+  }
+  settings_ = parse_once(team, team.is_root() ? files.at(0) : "", path, overrides);
+  const auto tables = tables_of(settings_);
+  if (holder < 0) {
+    for (const TableFile* table : tables) files.push_back(read_table_alike(team, table->path));
+    if (!shared_copy_.empty() && !is_scripts) nlohmann::json::to_cbor(files, packed);
+    packed = team.give_to_machines(std::move(packed), 0);
+  }
+  for (std::size_t i = 0; team.is_root() && i < tables.size(); ++i)
+    tables[i]->bytes = std::make_shared<const std::string>(std::move(files.at(i + 1)));
+  if (!packed.empty()) settings_.job_inputs = {command, digest_of(packed)};
+  write_copy(own_copy_, is_scripts ? std::string(kFinished) : head + packed);
 }
 
-void RunFile::note_finished() const { write_copy(copy_, kFinished); }
+void RunFile::note_begun() const {
+  if (!shared_copy_.empty() && !std::exchange(has_begun_, true))
+    write_copy(shared_copy_, read_copy(own_copy_));
+}
+
+void RunFile::note_finished() const {
+  write_copy(own_copy_, kFinished);
+  std::error_code ignored;
+  fs::remove(shared_copy_, ignored);
+}
 
 }  // namespace wave

@@ -9,8 +9,8 @@
 
 namespace wave {
 
-/// The run file of one command, which a restart by one of sbx's launchers gets as the job first
-/// read it, whatever has become of the file. Every call is collective.
+/// The run file of one command, with its tables and its wavelet. A restart by one of sbx's
+/// launchers gets them as the job first read them. Every call is collective.
 class RunFile {
  public:
   RunFile(const Team& team, const std::filesystem::path& path, const std::filesystem::path& out,
@@ -18,12 +18,16 @@ class RunFile {
 
   /// The same on every rank.
   [[nodiscard]] const Settings& settings() const { return settings_; }
+  /// Once `--out` is there, and is this job's.
+  void note_begun() const;
   /// If the job gives this command again, it is a script's, which may write the file for each run.
   void note_finished() const;
 
  private:
   Settings settings_;
-  std::string copy_;  ///< Where the text is kept, on the first rank of each machine.
+  std::string own_copy_;     ///< Where the files are kept, on the first rank of each machine.
+  std::string shared_copy_;  ///< On the root.
+  mutable bool has_begun_ = false;
 };
 
 }  // namespace wave

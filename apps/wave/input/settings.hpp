@@ -22,6 +22,12 @@ namespace wave {
 /// and journal/each-block-once.md.
 enum class LaplacianKind { fft, transposes, edges, fft_edges };
 
+/// Digests that stay the same over a launcher's restarts. Both are empty under any other launcher.
+struct JobInputs {
+  std::string command;
+  std::string files;
+};
+
 /// A run file, checked. docs/wave.md describes the keys.
 struct Settings {
   Problem problem;
@@ -41,6 +47,7 @@ struct Settings {
   LaplacianKind laplacian = LaplacianKind::transposes;
   sbx::DecompositionOptions layout;
   sbx::Options options;  ///< Without what depends on the model, the rank or `--out`.
+  JobInputs job_inputs;  ///< On the root.
   std::string dt_label;  ///< Where `dt_s` was given, since only the model can show it unstable.
 
   [[nodiscard]] bool lossy() const {

@@ -11,7 +11,6 @@
 #include <regex>
 #include <utility>
 
-#include "file.hpp"
 #include "problem.hpp"
 
 namespace wave {
@@ -66,12 +65,28 @@ std::optional<std::vector<std::string>> take_record(std::string_view& text, char
       each = boost::trim_copy_if(each.substr(1, each.size() - 2), is_blank);
   }
   if (separator == ' ') std::erase(cells, "");
-  while (!cells.empty() && cells.back().empty()) cells.pop_back();
   return cells;
+}
+
+/// Returns how many cells there were.
+std::size_t drop_last_blanks(std::vector<std::string>& cells) {
+  const auto width = cells.size();
+  while (!cells.empty() && cells.back().empty()) cells.pop_back();
+  return width;
 }
 
 void skip_line(std::string_view& text) {
   text.remove_prefix(std::min(text.find('\n'), text.size() - 1) + 1);
+}
+
+/// Of the first row that is neither blank nor a comment, between spaces.
+std::size_t first_width(std::string_view text) {
+  for (; !text.empty(); skip_line(text)) {
+    auto rest = text;
+    const auto cells = take_record(rest, ' ');
+    if (cells && !cells->empty() && !text.starts_with('#')) return cells->size();
+  }
+  return 0;
 }
 
 /// "X (m)" and "x_m" are the same name.
@@ -88,8 +103,7 @@ bool has_name(const std::vector<std::string>& header, std::string_view name) {
 }  // namespace
 
 Table Table::read(const TableFile& file, const Names& required, const Names& optional) {
-  const auto opened = File::open(file.path);
-  return {file, opened.head(opened.size()), required, optional};
+  return {file, *file.bytes, required, optional};
 }
 
 Table::Table(TableFile file, std::string text, const Names& required, const Names& optional)
@@ -97,13 +111,21 @@ Table::Table(TableFile file, std::string text, const Names& required, const Name
   text = plain_text(std::move(text), file_.path);
   std::string_view rest = text;
   const auto header = take_header(rest, required);
-  Names names = required;
-  names.insert(names.end(), optional.begin(), optional.end());
-  find_columns(header, names);
+  find_columns(header, required, optional);
   line_ = 1 + std::count(std::as_const(text).data(), rest.data(), '\n');
   take_rows(rest, header);
   if (lines_.empty()) throw bad_input("{} has no row below its header", file_.path.string());
   if (!is_mark_sure_ && !doubt_.empty()) throw bad_input("{}", doubt_);
+  refuse_split_numbers(header);
+}
+
+// A spreadsheet saves a lone column with no quotes, so its header may be "Amplitude, bar".
+void Table::refuse_split_numbers(const Cells& header) const {
+  if (separator_ != ',' || mark_ == '.' || columns_.size() > 1 || columns_[0].place > 0) return;
+  throw bad_input(
+      R"({}: its commas could part columns or be decimal marks. If it has one column, head it "{}" )"
+      R"(alone. If not, give decimal = "." beside the file's name in the run file)",
+      file_.path.string(), header.front());
 }
 
 Table::Cells Table::take_header(std::string_view& text, const Names& required) {
@@ -117,6 +139,14 @@ Table::Cells Table::take_header(std::string_view& text, const Names& required) {
       std::erase_if(lacking, [&](auto name) { return has_name(cells, name); });
       if (lacking.empty()) {
         std::tie(text, separator_) = std::pair(rest, separator);
+        // NumPy writes its header as a comment.
+        if (separator == ' ' && cells.front() == "#" && first_width(text) < cells.size())
+          cells.erase(cells.begin());
+        header_width_ = drop_last_blanks(cells);
+        // A lone column has no separator, so a comma in it is a decimal mark.
+        if (header_width_ == 1 && separator == ',' && mark_ != '.' &&
+            text.find('.') == std::string_view::npos)
+          separator_ = ';';
         return cells;
       }
       if (lacking.size() < missing.size())
@@ -127,7 +157,9 @@ Table::Cells Table::take_header(std::string_view& text, const Names& required) {
                                         missing.front(), fmt::join(required, ", ")));
 }
 
-void Table::find_columns(const Cells& header, const Names& names) {
+void Table::find_columns(const Cells& header, const Names& required, const Names& optional) {
+  Names names = required;
+  names.insert(names.end(), optional.begin(), optional.end());
   for (std::size_t place = 0; place < header.size(); ++place) {
     const auto name = std::ranges::find(names, bare_name(header[place]), bare_name);
     if (name == names.end()) {
@@ -135,7 +167,7 @@ void Table::find_columns(const Cells& header, const Names& names) {
     } else if (std::ranges::count(columns_, *name, &Column::name) > 0) {
       refuse_line(line_, fmt::format("two columns are named {}", *name));
     } else {
-      columns_.push_back({*name, place});
+      columns_.push_back({*name, place, name < names.begin() + std::ssize(required)});
     }
   }
   // To pass over "shot_id" or "delay_ms" would be to model another survey than was meant.
@@ -151,6 +183,10 @@ void Table::find_columns(const Cells& header, const Names& names) {
 }
 
 void Table::take_rows(std::string_view text, const Cells& header) {
+  // A separator within a number pushes a blank last cell beyond the header.
+  std::size_t most_width = header_width_;
+  std::int64_t widest_line = 0;
+  auto least_width_of_blank_end = std::string::npos;
   for (const char* start = text.data(); !text.empty();
        line_ += std::count(std::exchange(start, text.data()), text.data(), '\n')) {
     auto rest = text;
@@ -165,14 +201,27 @@ void Table::take_rows(std::string_view text, const Cells& header) {
     }
     if (!cells) refuse_line(line_, "a quote is not closed at the end of its cell");
     text = rest;
+    const auto width = drop_last_blanks(*cells);
     if (cells->empty() || cells == header) continue;
     if (cells->size() > header.size() || (separator_ == ' ' && cells->size() < header.size())) {
       refuse_line(line_, fmt::format("it has {} cells, but the header has {}", cells->size(),
                                      header.size()));
     }
+    if (cells->size() < header.size()) {
+      least_width_of_blank_end = std::min(least_width_of_blank_end, width);
+    } else if (width > most_width) {
+      std::tie(most_width, widest_line) = std::pair(width, line_);
+    }
     cells->resize(header.size());
-    for (auto& [name, place, values] : columns_) values.push_back(number(name, (*cells)[place]));
+    for (auto& [name, place, is_required, values] : columns_) {
+      const bool is_blank = !is_required && place < width && (*cells)[place].empty();
+      values.push_back(is_blank ? NAN : number(name, (*cells)[place]));
+    }
     lines_.push_back(line_);
+  }
+  if (widest_line > 0 && least_width_of_blank_end < most_width) {
+    refuse_line(widest_line,
+                fmt::format("it has {} cells, but the header has {}", most_width, header_width_));
   }
 }
 
@@ -208,7 +257,8 @@ double Table::number(std::string_view name, const std::string& cell) {
 
 std::optional<double> Table::find(std::size_t row, std::string_view name) const {
   const auto column = std::ranges::find(columns_, name, &Column::name);
-  return column == columns_.end() ? std::nullopt : std::optional(column->values[row]);
+  if (column == columns_.end() || std::isnan(column->values[row])) return std::nullopt;
+  return column->values[row];
 }
 
 double Table::at(std::size_t row, std::string_view name) const { return find(row, name).value(); }

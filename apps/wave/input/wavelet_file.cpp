@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "file.hpp"
 #include "model/model.hpp"
 
 namespace wave {
@@ -18,15 +17,17 @@ double stated_interval_s(const WaveletFile& file) {
 
 SampledWavelet from_npy(const WaveletFile& from) {
   const auto name = from.table.path.string();
-  const auto file = File::open(name);
-  const auto header = parse_npy_header(file.head(kMaxNpyHeaderBytes), name);
+  const std::string& file = *from.table.bytes;
+  const auto header = parse_npy_header(file.substr(0, kMaxNpyHeaderBytes), name);
   if (header.shape.size() != 1) {
     throw bad_input("{} has the shape [{}], but a wavelet has one dimension", name,
                     fmt::join(header.shape, ", "));
   }
-  if (header.shape[0] > file.size()) throw bad_input("{} is cut off", name);
-  std::vector<std::byte> bytes(header.shape[0] * header.type.bytes);
-  file.read(header.data_offset, bytes);
+  const auto room = std::ssize(file) - header.data_offset;
+  if (room < 0 || header.shape[0] > room / header.type.bytes)
+    throw bad_input("{} is cut off", name);
+  const auto bytes = std::as_bytes(std::span(file))
+                         .subspan(header.data_offset, header.shape[0] * header.type.bytes);
   SampledWavelet wavelet{0, stated_interval_s(from), std::vector<double>(header.shape[0])};
   decode_samples(header.type, bytes, wavelet.samples);
   for (std::size_t i = 0; i < wavelet.samples.size(); ++i) {

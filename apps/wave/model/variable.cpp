@@ -116,14 +116,15 @@ bool is_sound_speed(const Variable& array) {
   const auto sound = fmt::format(
       R"([vc] ?p|(p|sound|acoustic|compressional)( wave)? ?({})|speed of sound( in \w+( \w+)?)?)",
       speed);
+  const auto either = sound + '|' + speed;
   bool is_explicit = is_phrase(array.name(), sound);
   for (const char* key : {"standard_name", "long_name"}) {
     const auto text = array.text(key);
     is_explicit = is_explicit || is_phrase(text, sound);
-    if (!text.empty() && !is_phrase(text, sound + '|' + speed)) return false;
+    if (!text.empty() && !is_phrase(text, either)) return false;
   }
   const auto is_plain = [&](const std::string& text) {
-    return is_phrase(text, "|model|" + sound + '|' + speed);
+    return is_phrase(text, "|model|" + either);
   };
   return is_explicit ||
          (is_phrase(array.name(), speed) && !matches(array.name(), R"(.*\d.*)") &&

@@ -34,14 +34,26 @@ sbx::Bytes History::checkpointed() {
     return to_cbor({{"wall_s", earlier_wall_s_ + since_start_.seconds()},
                     {"step_s", step_s_},
                     {"series", series_},
+                    {"command", settings_.job_inputs.command},
+                    {"files", settings_.job_inputs.files},
+                    {"snapshot_every_steps", settings_.snapshot_every_steps},
                     {"stretches", stretches_},
                     {"snapshot_steps", snapshot_steps}});
   };
   const auto load = [this](std::span<const std::byte> bytes) {
     const auto saved = from_cbor(bytes);
+    if (saved.value("command", "") == settings_.job_inputs.command &&
+        saved.value("files", "") != settings_.job_inputs.files) {
+      throw bad_input(
+          "the run file or a table has changed since this job began, and the machines that kept "
+          "them are lost. Put them back, and give the command again");
+    }
     saved.at("wall_s").get_to(earlier_wall_s_);
     saved.at("step_s").get_to(step_s_);
     saved.at("snapshot_steps").get_to(snapshot_steps);
+    const auto every = settings_.snapshot_every_steps;
+    had_other_snapshots =
+        saved.value("snapshot_every_steps", snapshot_steps.size() > 1 ? every : 0) != every;
     series_ = saved.at("series");
     stretches_ = saved.value("stretches", decltype(stretches_)());
     // Steps of 0.3 have no number, but no others took just their times.

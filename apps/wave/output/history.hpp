@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "input/settings.hpp"
 #include "sbx/run.hpp"
 #include "stopwatch.hpp"
 
@@ -16,7 +17,8 @@ namespace wave {
 class History {
  public:
   /// `since_start` began when this process did.
-  explicit History(const Stopwatch& since_start) : since_start_(since_start) {}
+  History(const Stopwatch& since_start, const Settings& settings)
+      : since_start_(since_start), settings_(settings) {}
 
   /// For `Run::protect`. Other ranks than the root record nothing, and so save nothing.
   sbx::Bytes checkpointed();
@@ -34,9 +36,11 @@ class History {
   void summarise(nlohmann::json& summary) const;
 
   std::vector<std::int64_t> snapshot_steps;
+  bool had_other_snapshots = false;  ///< The start that saved it had another interval for them.
 
  private:
   const Stopwatch& since_start_;
+  const Settings& settings_;
   double earlier_wall_s_ = 0;
   std::int64_t first_step_ = 0;
   std::vector<float> step_s_;

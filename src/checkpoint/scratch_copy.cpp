@@ -163,7 +163,7 @@ bool ScratchSpace::stash(const std::shared_ptr<ScratchFile>& copy,
     wait_for(participant_->disks().run(kBrisk, &Store::stash, copy->file,
                                        Buffer(part.begin(), part.end())));
   } catch (const Error& error) {
-    if (!tells_of_full_disk(error.what()) || copy->is_spare) return false;
+    if (Failure::of(error).kind() != Fault::disk_full || copy->is_spare) return false;
     // It has taken the last of the room, which the log and the votes need too.
     const Task<bool> vacated = vacate();
     comm::wait_until([&] { return vacated.done(); });

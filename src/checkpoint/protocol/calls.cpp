@@ -119,12 +119,8 @@ Task<std::vector<Calls::Answer>> Calls::answer(Buffer request, double deadline_s
   try {
     auto work = handler_(from_bytes<Request>(request, "request"), deadline_s);
     own[0].value = co_await work;
-  } catch (const Error& error) {
-    own[0].exit = static_cast<int>(error.exit());
-    own[0].value = to_bytes(std::string(error.what()));
   } catch (const std::exception& error) {
-    own[0].exit = static_cast<int>(Exit::halted);
-    own[0].value = to_bytes(std::string(error.what()));
+    own[0].error = Failure::of(error);
   }
   co_return own;
 }
@@ -140,10 +136,8 @@ Task<std::vector<Calls::Answer>> Calls::forward(int hop, Call call, double deadl
   const bool arrived = co_await scheduler_->until(pending.arrived, deadline_s);
   std::vector<Answer> answers = std::move(pending_.extract(id).mapped().answers);
   if (!arrived) {
-    const Buffer silence = to_bytes(fmt::format("rank {} missed the deadline", hop));
-    for (const int rank : ranks) {
-      answers.push_back({rank, static_cast<int>(Exit::halted), silence, true});
-    }
+    const Failure silence(fmt::format("rank {} missed the deadline", hop), Fault::silence);
+    for (const int rank : ranks) answers.push_back({rank, {}, silence});
   }
   co_return answers;
 }

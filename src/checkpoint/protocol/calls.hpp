@@ -20,13 +20,13 @@ template <class T>
 struct Reply {
   int rank = 0;
   T value{};
-  std::optional<Error> error;
-  bool silent = false;  ///< The error is that no answer came.
+  std::optional<Failure> error;
 
   T& get() {
-    if (error) throw Error(*error);
+    if (error) throw Failure(*error);
     return value;
   }
+  static auto fields(auto& s) { return std::tie(s.rank, s.value, s.error); }
 };
 
 template <class R>
@@ -89,13 +89,7 @@ class Calls {
       return std::tie(s.id, s.timeout_s, s.traffic, s.shared, s.targets);
     }
   };
-  struct Answer {
-    int rank = 0;
-    int exit = 0;  ///< If it is not 0, `value` is the error's message.
-    Buffer value;
-    bool silent = false;
-    static auto fields(auto& s) { return std::tie(s.rank, s.exit, s.value, s.silent); }
-  };
+  using Answer = Reply<Buffer>;
   struct Answers {
     std::int64_t id = 0;
     std::vector<Answer> list;
@@ -122,12 +116,8 @@ class Calls {
     for (std::size_t i = 0; i < answers.size(); ++i) {
       const Answer& answer = answers[i];
       replies[i].rank = answer.rank;
-      replies[i].silent = answer.silent;
-      if (answer.exit == 0) {
-        replies[i].value = from_bytes<typename R::Reply>(answer.value, "reply");
-      } else {
-        replies[i].error.emplace(Exit{answer.exit}, from_bytes<std::string>(answer.value, "reply"));
-      }
+      replies[i].error = answer.error;
+      if (!answer.error) replies[i].value = from_bytes<typename R::Reply>(answer.value, "reply");
     }
     co_return replies;
   }

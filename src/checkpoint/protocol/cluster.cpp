@@ -227,7 +227,7 @@ Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer
     if (reply.error) {
       suspect(placement_.machine_of(reply.rank));
       failure = fmt::format("{}: {}", machine, reply.error->what());
-      if (tells_of_full_disk(failure)) full.insert(placement_.machine_of(reply.rank));
+      if (reply.error->kind() == Fault::disk_full) full.insert(placement_.machine_of(reply.rank));
     } else {
       holders.push_back(machine);
       stalls_s.push_back(reply.value);
@@ -248,9 +248,9 @@ Task<std::vector<std::string>> Cluster::put_on_majority(std::string name, Buffer
   co_return holders;
 }
 
-Task<std::string> Cluster::put_outside(Place place, std::string name, Buffer bytes,
-                                       Haste haste) const {
-  if (!(place == Place::out ? settings_.has_out : holds_archive_)) co_return "";
+Task<std::optional<Failure>> Cluster::put_outside(Place place, std::string name, Buffer bytes,
+                                                  Haste haste) const {
+  if (!(place == Place::out ? settings_.has_out : holds_archive_)) co_return std::nullopt;
   const double wait_s = haste == Haste::brisk ? brisk_patience_s_ : kUntilHung;
   auto put =
       calls().ask(0, request::PutRecord{place, name, std::move(bytes), wait_s}, deadline_s());
@@ -258,9 +258,9 @@ Task<std::string> Cluster::put_outside(Place place, std::string name, Buffer byt
     co_await put;
   } catch (const Error& error) {
     if (error.exit() == Exit::fenced) throw;
-    co_return error.what();
+    co_return Failure::of(error);
   }
-  co_return "";
+  co_return std::nullopt;
 }
 
 Task<bool> Cluster::prune(Place place, Retention retention) const {
@@ -336,11 +336,11 @@ Task<> Cluster::check(std::vector<Need>& needs, Reading reading, Place place) {
   const Failures failures = co_await verify(files, place, reading);
   for (std::size_t i = 0; i < files.size(); ++i) {
     const int machine = placement_.machine_of(files[i].first);
-    (failures[i].empty() ? owners[i]->holders() : owners[i]->damaged).push_back(machine);
-    if (tells_of_failing_disk(failures[i])) read_failure_ = failures[i];
-    if (!failures[i].empty() && bad_copies_++ == 0) {
-      world_->say(fmt::format("{}: {}", names_[machine], failures[i]));
-    }
+    const auto& failure = failures[i];
+    (failure ? owners[i]->damaged : owners[i]->holders()).push_back(machine);
+    if (!failure) continue;
+    if (failure->kind() == Fault::disk_failing) read_failure_ = failure->what();
+    if (bad_copies_++ == 0) world_->say(fmt::format("{}: {}", names_[machine], failure->what()));
   }
 }
 
@@ -354,13 +354,13 @@ Task<std::vector<Need>> Cluster::remove_unreadable(std::vector<Need>& needs) {
     files.emplace_back(need.rank % placement_.rank_count(), file_of(*need.set, need.rank));
   }
   const Failures failures = co_await verify(files, Place::archive, Reading::cached);
-  for (const std::string& failure : failures) {
-    if (tells_of_failing_disk(failure)) read_failure_ = failure;
+  for (const auto& failure : failures) {
+    if (failure && failure->kind() == Fault::disk_failing) read_failure_ = failure->what();
   }
   std::vector<Need> unreadable;
   auto failure = failures.begin();
   for (Need& need : std::exchange(needs, {})) {
-    const bool is_readable = has_source(need) || (settings_.has_archive && (failure++)->empty());
+    const bool is_readable = has_source(need) || (settings_.has_archive && !*failure++);
     (is_readable ? needs : unreadable).push_back(std::move(need));
   }
   co_return unreadable;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "sbx/error.hpp"
 #include "store/watched_files.hpp"
 
 namespace sbx::checkpoint {
@@ -24,10 +23,8 @@ struct Disks::Job {
       finder.enter(entry);
       const Path root = incarnation ? finder.settle(files, *incarnation) : finder.look(files);
       run(Store(files, inner.empty() ? root : root / inner, incarnation));
-    } catch (const Error& error) {
-      failure = error;
     } catch (const std::exception& error) {
-      failure = Error(Exit::halted, error.what());
+      failure = Failure::of(error);
     }
     work = nullptr;
     ++queue->finished;
@@ -48,7 +45,7 @@ struct Disks::Job {
   std::optional<Entry> entry;
   std::string inner;
   std::shared_ptr<Queue> queue;
-  std::optional<Error> failure;
+  std::optional<Failure> failure;
   Flag done = false;
 };
 
@@ -117,11 +114,11 @@ Task<> Disks::perform(Errand errand, Work work) {
   const bool is_brisk = errand.patience_s < hung_after_s_;
   const double patience_s = std::min(errand.patience_s, hung_after_s_);
   const auto give_up = [&](bool hung) {
-    return Error(
-        Exit::halted,
-        fmt::format(fmt::runtime(hung ? "the disk of {} has not answered for {} s"
-                                      : "the disk of {} is slow: a write took over {:.2g} s"),
-                    roots_[errand.place].string(), hung ? hung_after_s_ : patience_s));
+    const std::string disk = "the disk of " + roots_[errand.place].string();
+    if (!hung)
+      return Failure(fmt::format("{} is slow: a write took over {:.2g} s", disk, patience_s));
+    return Failure(fmt::format("{} has not answered for {} s", disk, hung_after_s_),
+                   Fault::disk_failing);
   };
 
   if (errand.is_long) {
@@ -146,7 +143,7 @@ Task<> Disks::perform(Errand errand, Work work) {
     throw give_up(!is_brisk);
   }
   world_->working();
-  if (job->failure) throw Error(*job->failure);
+  if (job->failure) throw Failure(*job->failure);
 }
 
 }  // namespace sbx::checkpoint

@@ -22,7 +22,7 @@ struct StoresFound : Holdings {
   std::set<std::string> intact;
   std::string disk_failure;  ///< One of them, if any.
   /// Why the archive could not be claimed. It is among the holdings if it could be read.
-  std::string archive_failure;
+  std::optional<Failure> archive_failure;
   /// By machine, the pieces in stores that could be listed but not claimed, as on a read-only disk.
   std::map<int, std::vector<PieceId>> stranded;
 };

@@ -355,7 +355,7 @@ Task<> Replicas::examine(std::span<const SetId> ids) {
   const Failures failures = co_await work;
   for (std::size_t i = 0; i < files.size(); ++i) {
     const auto entry = entries_.find(owners[i].set);
-    if (failures[i].empty() || entry == entries_.end()) continue;
+    if (!failures[i] || entry == entries_.end()) continue;
     cluster_->suspect(cluster_->placement().machine_of(files[i].first));
     Held& held = entry->second.held;
     // So the list is written again everywhere, over the damaged copy too.

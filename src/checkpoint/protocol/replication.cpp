@@ -15,23 +15,6 @@ constexpr double kLookEvery_s = 0.01;
 
 }  // namespace
 
-namespace {
-
-bool tells_of(const std::string& failure, std::initializer_list<int> codes) {
-  return std::ranges::any_of(codes, [&](int code) {
-    return failure.find(std::generic_category().message(code)) != std::string::npos;
-  });
-}
-
-}  // namespace
-
-bool tells_of_full_disk(const std::string& failure) { return tells_of(failure, {ENOSPC, EDQUOT}); }
-
-bool tells_of_failing_disk(const std::string& failure) {
-  return tells_of(failure, {EIO, ESTALE, ETIMEDOUT, ENOTCONN}) ||
-         failure.find("has not answered") != std::string::npos;
-}
-
 bool Cluster::meets(Quota quota, const std::vector<int>& holders,
                     const std::set<int>& failed) const {
   return std::ssize(holders) >= std::min<int>(quota.wanted, std::ssize(names_)) &&
@@ -153,12 +136,13 @@ Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Ori
     const Failures failures = co_await copy(orders, Place::machine, deadline_s, haste);
     for (std::size_t i = 0; i < orders.size(); ++i) {
       const int machine = placement_.machine_of(orders[i].first);
-      if (failures[i].empty()) {
+      const auto& error = failures[i];
+      if (!error) {
         owners[i]->holders().push_back(machine);
       } else if (failed.insert(machine).second) {
         suspect(machine);
-        failure = fmt::format("{}: {}", names_[machine], failures[i]);
-        if (tells_of_full_disk(failure)) full.insert(machine);
+        failure = fmt::format("{}: {}", names_[machine], error->what());
+        if (error->kind() == Fault::disk_full) full.insert(machine);
       }
     }
     const std::set<int> cleared = co_await make_room(full);

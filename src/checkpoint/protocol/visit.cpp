@@ -113,7 +113,7 @@ Task<bool> Visit::can_read_all(bool with_state) const {
   auto reading = cluster_->verify(copies, Place::machine, Reading::cached);
   const Failures failures = co_await reading;
   for (std::size_t i = 0; i < copies.size(); ++i) {
-    if (failures[i].empty()) unread.erase(copies[i].second.name);
+    if (!failures[i]) unread.erase(copies[i].second.name);
   }
   co_return unread.empty();
 }

@@ -6,11 +6,15 @@ module sbx_runs
   implicit none
   private
   public :: sbx_run, sbx_plan, sbx_box, sbx_array, sbx_field
-  public :: sbx_join_job, sbx_version, sbx_error_message, callbacks_of
+  public :: sbx_join_job, sbx_tend_stores, sbx_version, sbx_error_message, callbacks_of
 
   ! Describes an array with the `target` attribute, for `apply_each`.
   interface sbx_field
     module procedure field_float32, field_float64, field_complex64, field_complex128
+  end interface
+
+  interface sbx_tend_stores
+    module procedure tend_stores_f90, tend_stores_f08
   end interface
 
   interface sbx_join_job
@@ -107,6 +111,18 @@ contains
     integer, intent(in), optional :: teams
     integer, intent(out), optional :: status
     call join_job_f90(all%MPI_VAL, teams, status)
+  end subroutine
+
+  subroutine tend_stores_f90(comm, status)
+    integer, intent(in) :: comm
+    integer, intent(out), optional :: status
+    call report(c_fortran_tend_stores(comm), status)
+  end subroutine
+
+  subroutine tend_stores_f08(comm, status)
+    type(MPI_Comm), intent(in) :: comm
+    integer, intent(out), optional :: status
+    call tend_stores_f90(comm%MPI_VAL, status)
   end subroutine
 
   subroutine create_f90(run, comm, options, status)

@@ -55,6 +55,8 @@ typedef enum sbx_teams {
 
 /* Call it once, after MPI_Init, on all the job's ranks, if runs go side by side. */
 sbx_status sbx_join_job(MPI_Comm all, sbx_teams teams);
+/* Mends the copies and archives of the runs in SBX_STORE. Collective, with no run open. */
+sbx_status sbx_tend_stores(MPI_Comm comm);
 
 /* ---- The run ---- */
 

@@ -8,7 +8,9 @@ A model read these in the code, and another reproduced them.
 
 **Test.** `test_a_store_that_hangs_does_not_keep_a_supervisor_from_starting`.
 
-## An old roster fails an early stop (open)
+## An old roster fails an early stop (mended)
+
+[One test for 75](../one-test-for-75.md) mends it. This is how it stood in 0.5.
 
 Script: `old_roster_fails_early_stop`. The roster of a killed start, or of a machine that has since been idle, names the archive for good. A stop before the first step then gives 70, though all is archived.
 

@@ -96,11 +96,13 @@ void Saver::await_outer_step() {
   session_.await(drain);
 }
 
-std::string Saver::settle_outer_runs() {
+std::string Saver::settle_outer_runs(bool has_failed) {
   std::string failure;
   // Resumed partners count too, until their group is declared.
   const auto members = covered_savers();
-  for (const OpenRun* outer : open_.live_runs()) {
+  auto youngest_first = open_.live_runs();
+  std::ranges::reverse(youngest_first);
+  for (const OpenRun* outer : youngest_first) {
     if (outer->saver() == nullptr || !open_.covers(*outer) ||
         std::ranges::count(members, outer->saver()) > 0)
       continue;
@@ -109,6 +111,7 @@ std::string Saver::settle_outer_runs() {
     if (saver.inner_.come_before_step && !saver.kept_.may_add_results())
       saver.kept_.release_commit();
     saver.kept_.release_if_stepped();
+    saver.withhold_unshared_cut(has_failed || !failure.empty());
     saver.session_.await(
         [&](Coordinator& coordinator) { return saver.settle_as_outer(coordinator); });
     failure = std::max(failure,

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <string>
 #include <vector>
 
 #include "launch/membership/knowledge.hpp"
+#include "launch/ranks/pulse_reader.hpp"
 
 namespace sbx::launch {
 
@@ -18,9 +18,7 @@ struct NodeOptions {
   std::vector<std::string> program;
   /// Other nodes write to the same terminal. Only one tells of a restart, and none of the end.
   bool quiet = false;
-  AtStake at_stake = AtStake::nothing;  ///< By what earlier jobs have left in the store.
-  /// Names a checkpoint in the store that its archive lacks, or nothing. It may take seconds.
-  std::function<std::string()> find_unarchived;
+  TestStores test_stores;
 };
 
 /// Takes part in the job until it ends, and returns the exit code.

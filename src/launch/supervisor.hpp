@@ -3,16 +3,16 @@
 #include <string>
 #include <vector>
 
-#include "launch/membership/at_stake.hpp"
 #include "launch/membership/settings.hpp"
+#include "launch/ranks/pulse_reader.hpp"
 
 namespace sbx::launch {
 
 /// Runs a launcher such as mpirun, and runs it again after a failure or a stall. It sees the pulses
 /// of the ranks on this host, which is enough: in lockstep with the rest, they stall when any does.
-/// `at_stake` is by what earlier jobs have left in the store. If it `needs_sign`, a start in which
-/// no process has loaded libsbx has failed. Returns the exit code.
-int supervise(const std::vector<std::string>& command, const RetryLimits& limits, AtStake at_stake,
-              bool needs_sign);
+/// It calls `test_stores` before a 75, unless the ranks have made that test. If it `needs_sign`, a
+/// start in which no process has loaded libsbx has failed. Returns the exit code.
+int supervise(const std::vector<std::string>& command, const RetryLimits& limits,
+              const TestStores& test_stores, bool needs_sign);
 
 }  // namespace sbx::launch

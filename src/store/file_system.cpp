@@ -1,8 +1,11 @@
 #include "store/file_system.hpp"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -168,6 +171,22 @@ bool is_full(const std::error_code& error) {
 
 Path normal_path(const Path& path) {
   return (fs::absolute(path) / "").lexically_normal().parent_path();
+}
+
+// A process of its own removes a folder that is not there. Unlike a fork, it leaves MPI's pinned
+// memory alone, and sends the program no SIGCHLD.
+void await_writable(Path path) {
+  while (!fs::is_directory(path) && path.has_relative_path()) path = path.parent_path();
+  std::string absent = path / ".sbx-absent";
+  const auto attempt = [](void* name) {
+    // A launcher waits for whoever has a rank's pipes.
+    syscall(SYS_close_range, 0U, ~0U, 0U);
+    return ::rmdir(static_cast<const char*>(name));
+  };
+  std::vector<std::byte> stack(256 << 10);
+  const pid_t child =
+      clone(attempt, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK, absent.data());
+  if (child > 0) waitpid(child, nullptr, __WALL);
 }
 
 std::unique_ptr<FileSystem> posix_file_system() { return std::make_unique<PosixFileSystem>(); }

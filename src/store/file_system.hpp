@@ -80,6 +80,10 @@ bool is_full(const std::error_code& error);
 /// Absolute, since a client may change its working folder, and with no dots or final slash.
 Path normal_path(const Path& path);
 
+/// Returns once the disk of `path`, which need not exist, would take a write. A thread that writes
+/// to a frozen disk keeps its process from ending, whereas one that waits here does not.
+void await_writable(Path path);
+
 std::unique_ptr<FileSystem> posix_file_system();
 
 }  // namespace sbx::checkpoint

@@ -105,7 +105,6 @@ Inventory Store::list(const Incarnation& holder) const {
     if (name != kRosterName) continue;
     if (const auto roster = unseal_if_whole<Roster>(read_record(name))) {
       found.start = roster->start;
-      found.archive = roster->archive;
     } else {
       found.damaged.push_back(name);
     }

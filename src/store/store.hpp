@@ -31,7 +31,6 @@ inline constexpr const char* kFoldersName = "folders";
 struct Inventory {
   Incarnation owner;
   std::optional<Start> start;
-  std::string archive;  ///< As the roster has it.
   std::optional<Mark> mark;
   std::optional<SetId> reached;  ///< Of an output folder: the last save that was begun in it.
   std::vector<SetId> manifests;
@@ -45,8 +44,8 @@ struct Inventory {
   /// Whether it has a manifest of that `Incarnation::run`.
   bool holds_run(std::uint64_t run) const;
   static auto fields(auto& s) {
-    return std::tie(s.owner, s.start, s.archive, s.mark, s.reached, s.manifests, s.lists, s.pieces,
-                    s.vetoes, s.refusals, s.damaged, s.has_gate);
+    return std::tie(s.owner, s.start, s.mark, s.reached, s.manifests, s.lists, s.pieces, s.vetoes,
+                    s.refusals, s.damaged, s.has_gate);
   }
 };
 

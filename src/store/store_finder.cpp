@@ -314,7 +314,6 @@ std::vector<RunStore> StoreFinder::list(FileSystem& files) {
     RunStore& listed = found.emplace_back();
     listed.address = {place.string(), store.owner};
     listed.manifests = std::move(store.manifests);
-    listed.archive = store.archive;
     listed.folders = Store(files, whole(place)).folders();
     // With a roster, its start has claimed the folder already.
     listed.is_orphan = store.start && !listed.folders.empty() &&

@@ -38,12 +38,9 @@ struct RunStore {
   StoreAddress address;
   std::vector<SetId> manifests;
   std::string folders;
-  std::string archive;
   /// A branch that no folder has adopted, and that none seen from this machine has last started in.
   bool is_orphan = false;
-  static auto fields(auto& s) {
-    return std::tie(s.address, s.manifests, s.folders, s.archive, s.is_orphan);
-  }
+  static auto fields(auto& s) { return std::tie(s.address, s.manifests, s.folders, s.is_orphan); }
 };
 
 /// Where a run that was in `folder` goes, on a machine that has no store for it.

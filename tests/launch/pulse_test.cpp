@@ -64,18 +64,17 @@ TEST(Pulse, ShowsTheFiguresOfOneRunAtATime) {
     const auto sample = reader.sample();
     return launch::at_stake(AtStake::nothing, sample, sample.position);
   };
-  for (const bool is_archived : {false, true}) {
-    const pulse::Gauge shot = begin_run("shot", 100);
-    pulse::has_archive();
-    shot.step(80);
-    EXPECT_EQ(stake(), is_archived ? AtStake::result : AtStake::steps);
-    shot.saved(80);
-    EXPECT_EQ(stake(), is_archived ? AtStake::result : AtStake::checkpoint);
-    shot.finished(is_archived);
-    EXPECT_EQ(stake(), is_archived ? AtStake::nothing : AtStake::result);
-    // A restart that skips the shot has other pages.
-    EXPECT_EQ(launch::PulseReader(folder / "next", roll).sample().archive_is_behind, !is_archived);
-  }
+  const pulse::Gauge shot = begin_run("shot", 100);
+  pulse::has_archive();
+  pulse::uses_store("/a/store");
+  shot.step(80);
+  EXPECT_EQ(stake(), AtStake::steps);
+  shot.saved(80);
+  EXPECT_EQ(stake(), AtStake::checkpoint);
+  shot.finished();
+  EXPECT_EQ(stake(), AtStake::nothing);
+  // A restart that skips the shot has other pages.
+  EXPECT_TRUE(launch::stores_of_ranks(roll).contains("/a/store"));
   const pulse::Gauge outer = begin_run("outer", 100);
   pulse::has_archive();
   begin_run("inner", 100).step(5);

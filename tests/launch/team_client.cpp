@@ -8,10 +8,11 @@
 //   skips   It opens no run
 //   waits   It waits for rank 0, in a call of its own
 //   steps   Neither rank asks for a stop, and they make the file `stepping`
+//   dies    It is killed in the first start, and only in the next do both ask for a stop
 //   idles   Neither rank opens a run
 //
-// The others are `joins`, `archives`, `limit` for a wall-time limit, and `finalizes` or `exits` in
-// place of end_job.
+// The others are `joins`, `archives`, `unsaved`, `limit` for a wall-time limit, and `finalizes` or
+// `exits` in place of end_job.
 #include <mpi.h>
 #include <unistd.h>
 
@@ -57,6 +58,7 @@ void solve(const Words& words, int rank) {
   options.checkpoint.copies = 1;
   if (words.contains("archives")) options.checkpoint.archive = "shared" + team + "/archive";
   if (words.contains("limit")) options.checkpoint.wall_time_limit_s = 5;
+  if (words.contains("unsaved")) options.checkpoint.every_s = 0;
   sbx::Run run(MPI_COMM_SELF, options);
   std::vector<double> u(8);
   run.protect(sbx::Field<double>{
@@ -75,6 +77,11 @@ void solve(const Words& words, int rank) {
     if (rank == 1 ? spoils : words.contains("fails")) spoil("shared" + team);
     if (spoils || ++steps != 5) return;
     if (words.contains("steps")) return void(std::ofstream("stepping"));
+    if (words.contains("dies") && !fs::exists("died")) {
+      MPI_Barrier(MPI_COMM_WORLD);
+      if (rank == 1 && std::ofstream("died")) std::raise(SIGKILL);
+      return;
+    }
     if (has_slow_team) MPI_Barrier(MPI_COMM_WORLD);
     std::raise(SIGUSR1);
     if (has_slow_team && rank == 1) await_go();

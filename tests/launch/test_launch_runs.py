@@ -103,12 +103,19 @@ def test_a_stop_before_the_run_keeps_the_disks_that_the_last_job_needed(
     (tmp_path / "shared").mkdir()
     (tmp_path / "go").touch()
     assert subprocess.call(command, cwd=tmp_path, env=environment, timeout=PATIENCE_S) == 70
-    for name in ("shared", "go", "starting"):
-        (tmp_path / name).unlink()
-    with subprocess.Popen(command, cwd=tmp_path, env=environment) as job:
-        wait_for((tmp_path / "starting").exists)
+    (tmp_path / "go").unlink()
+    assert stop_early(command, tmp_path, environment) == 70
+    (tmp_path / "shared").unlink()
+    assert stop_early(command, tmp_path, environment) == 75
+    assert subprocess.call([SBX, "verify", tmp_path / "shared/archive"]) == 0
+
+
+def stop_early(command: list[str], folder: Path, environment: dict[str, str]) -> int:
+    (folder / "starting").unlink()
+    with subprocess.Popen(command, cwd=folder, env=environment) as job:
+        wait_for((folder / "starting").exists)
         job.terminate()
-        assert job.wait(PATIENCE_S) == 70
+        return job.wait(PATIENCE_S)
 
 
 def test_a_manifest_in_the_archive_does_not_overrule_the_roster(tmp_path: Path) -> None:
@@ -118,14 +125,12 @@ def test_a_manifest_in_the_archive_does_not_overrule_the_roster(tmp_path: Path) 
     (tmp_path / "shared").mkdir()
     (tmp_path / "go").touch()
     assert subprocess.call(command, cwd=tmp_path, env=environment, timeout=PATIENCE_S) == 70
-    for name in ("shared", "go", "starting"):
+    for name in ("shared", "go"):
         (tmp_path / name).unlink()
     shutil.copytree(tmp_path / "store", tmp_path / "shared/archive",
-                    ignore=shutil.ignore_patterns("*.piece"))
-    with subprocess.Popen(command, cwd=tmp_path, env=environment) as job:
-        wait_for((tmp_path / "starting").exists)
-        job.terminate()
-        assert job.wait(PATIENCE_S) == 70
+                    ignore=shutil.ignore_patterns("*.piece", "drafts"))
+    (tmp_path / "shared/archive/drafts").touch()  # So the stop cannot mend it.
+    assert stop_early(command, tmp_path, environment) == 70
 
 
 def test_a_store_that_hangs_does_not_keep_a_supervisor_from_starting(tmp_path: Path) -> None:
@@ -169,7 +174,8 @@ TEAMS = """if True:
 """
 
 
-@pytest.mark.parametrize(("team", "stall_s", "code"), [("late", 180, 75), ("never", 6, 70)])
+@pytest.mark.parametrize(("team", "stall_s", "code"), [("late", 180, 75), ("never", 6, 75),
+                                                       ("never", 6, 70)])
 def test_a_stop_needs_the_run_that_a_slow_team_has_yet_to_open(tmp_path: Path, team: str,
                                                                stall_s: int, code: int) -> None:
     command = [str(SBX), *"run --machines 2 --ranks 2 --store stores --stall-timeout".split()]
@@ -177,7 +183,8 @@ def test_a_stop_needs_the_run_that_a_slow_team_has_yet_to_open(tmp_path: Path, t
     environment = os.environ | {"PYTHONPATH": str(BUILD / "python")}
     subprocess.run([*command, "180", *program, "first"], cwd=tmp_path, env=environment,
                    timeout=PATIENCE_S, check=True)
-    (tmp_path / "shared1").unlink()
+    if code == 75:
+        (tmp_path / "shared1").unlink()
     with subprocess.Popen([*command, str(stall_s), *program, team], cwd=tmp_path,
                           env=environment) as job:
         wait_for((tmp_path / "stepping").exists)

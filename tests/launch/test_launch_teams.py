@@ -41,6 +41,7 @@ def test_a_late_team_hears_the_stop_and_archives_its_run(tmp_path: Path) -> None
 @pytest.mark.parametrize("ending", ["", "finalizes"])
 def test_a_skipped_run_that_is_not_archived_is_named(tmp_path: Path, ending: str) -> None:
     leave_unarchived(tmp_path, PLAIN)
+    (tmp_path / "shared1").touch()  # Or the stop would archive it.
     with started(tmp_path, PLAIN, "joins archives skips " + ending) as job:
         assert job.end() == 70
         assert f"on m1, step 5 of the run in {tmp_path}/shot1 is not archived" in job.log()
@@ -51,7 +52,8 @@ def test_an_outdated_roster_needs_a_whole_checkpoint_in_the_archive(tmp_path: Pa
                                                                     code: int) -> None:
     leave_unarchived(tmp_path, PLAIN)
     shutil.copytree(tmp_path / "store1", tmp_path / "shared1/archive",
-                    ignore=shutil.ignore_patterns(lost))
+                    ignore=shutil.ignore_patterns(lost, "drafts"))
+    (tmp_path / "shared1/archive/drafts").touch()  # So the stop cannot mend it.
     with started(tmp_path, PLAIN, "joins archives skips") as job:
         assert job.end() == code
 

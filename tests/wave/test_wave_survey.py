@@ -192,6 +192,21 @@ def test_only_shots_whose_results_are_there_are_skipped(tmp_path: Path) -> None:
     assert not list(out.rglob("UNFINISHED.txt"))
 
 
+def test_a_finished_survey_is_kept_whole(tmp_path: Path) -> None:
+    run_file = write_survey(tmp_path, steps=4, checkpoint_copies=2, checkpoint_every_s=600,
+                            snapshot_every_steps=2, snapshot_file_limit_gb=1e-9)
+    out, stores = tmp_path / "out", [tmp_path / "a", tmp_path / "b"]
+    solve(run_file, out, [1, 1], stores)
+    shutil.rmtree(stores[0])
+    assert skipped(solve(run_file, out, [1, 1], stores)) == [True] * 3
+    shutil.rmtree(stores[1])
+    part = max(out.glob("shot_0003/state_*/*"))
+    whole = part.read_bytes()
+    part.unlink()
+    assert skipped(solve(run_file, out, [1, 1], stores)) == [True, False, True]
+    assert max(out.glob("shot_0003/state_*/*")).read_bytes() == whole
+
+
 def test_a_change_of_permissions_leaves_shots_finished(tmp_path: Path) -> None:
     run_file = write_survey(tmp_path, steps=2)
     out = solve(run_file, tmp_path / "out", [1])

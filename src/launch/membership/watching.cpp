@@ -129,7 +129,7 @@ void Membership::check_majority() {
   }
   activity.on_lap.insert(self_);
   if (std::exchange(seen_.lap, activity.lap) != activity.lap || !ranks_up_) lap_began_ = now_;
-  // Idle members leave at a stop, and the ranks must still save.
+  // Idle members may be killed at a stop, and the ranks must still save.
   if (!stop_requested_ && now_ - lap_began_ > 3 * settings_.timeout) {
     report({.trouble = Trouble::lost, .cause = "the ranks were cut off from most members"});
   }
@@ -184,12 +184,12 @@ void Membership::follow_stop() {
   if (has_failed) changed(!std::exchange(activity.lacks_result, true));
   if (pulses_.unstopped.empty() && !activity.stopped.contains(self_)) {
     activity.stopped.insert(self_);
-    activity.lacks_result |= pulses_.archive_is_behind;
     changed();
   }
-  if (activity.saved && pulses_.unstopped.empty() && !activity.cleared.contains(self_))
-    clear_store();
-  if (!known_.running()) return;
+  if (activity.saved && pulses_.unstopped.empty() && !activity.cleared.contains(self_)) {
+    activity.cleared.insert(self_);
+    changed();
+  }
   // They may be waiting, in a call of their own, for those that have left.
   if (activity.saved && !pulses_.unstopped.empty() && own_pace_.stalled(now_) &&
       stall_timer_.idle(now_) > settings_.limits.stall) {
@@ -207,43 +207,11 @@ void Membership::follow_stop() {
           .exit_code = static_cast<std::uint8_t>(Exit::run_again)});
 }
 
-/// A Run on all the ranks answers for every store, and one with no archive needs the disks anyway.
-bool Membership::owes_test(const PulseSample& sample) const {
-  const Activity& activity = known_.activity;
-  const bool has_own_stop = sample.stopped || (own_stop_ && own_stop_->trouble == Trouble::stopped);
-  return stopping() && !activity.lacks_result && !activity.cleared.contains(self_) &&
-         sample.unstopped.empty() && (has_own_stop ? sample.awaits_test : activity.saved);
-}
-
-bool Membership::wants_store_read(const PulseSample& sample) const {
-  return owes_test(sample) && known_.activity.stopped == known_.view.active;
-}
-
-/// A team may be slow to open a run that its archive lacks, and the others' 75 says nothing of
-/// that.
-void Membership::clear_store() {
-  if (!owes_test(pulses_) || pulses_.unarchived == "") {
-    known_.activity.cleared.insert(self_);
-    return changed();
-  }
-  if (!pulses_.unarchived) return;
-  if (!awaits_own_run_) awaits_own_run_ = now_;
-  const Seating seating(settings_, known_.view);
-  const bool all_have_ended =
-      pulses_.ended_ranks >= std::ranges::count(seating.seat_of_rank(), seating.seat_of(self_));
-  if (all_have_ended || now_ - *awaits_own_run_ > settings_.limits.stall) {
-    const std::string found =
-        fmt::format("on {}, {}", settings_.members[self_], *pulses_.unarchived);
-    effects_.say(found);
-    report(failed_stop(found));
-  }
-}
-
 void Membership::stand_by() {
   if (known_.view.drained.contains(self_) && !drained_until_) {
     drained_until_ = now_ + std::exchange(probation_, 2 * probation_);
   }
-  if (!disk_works()) return;
+  if (!disk_works() || is_dismissed_) return;
   Activity& activity = known_.activity;
   if (now_ >= drained_until_.value_or(now_)) activity.standby.insert(self_);
   if (activity.misses_holders()) offer_pieces();

@@ -90,6 +90,7 @@ std::uint32_t version_of(const Manifest& manifest) {
 }
 
 std::uint32_t version_of(const Roster& roster) {
+  if (!roster.archived_in.empty()) return 5;
   if (!roster.failed.steps.empty()) return 4;
   if (!roster.archive.empty()) return 3;
   return roster.failed.count == 0 ? 1 : 2;
@@ -104,6 +105,8 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
     if (version >= 2) visit(record.failed);
     if (version >= 3) visit(record.archive);
     if (version >= 4) visit(record.failed.steps);
+    if (version >= 5) visit(record.archived_in);
+    if (version >= 5) visit(record.archived);
   } else if constexpr (std::derived_from<Record, Manifest>) {
     if (version >= 2) visit(record.series);
     if (version < 3) return;

@@ -215,7 +215,7 @@ struct FailedStarts {
 struct Roster {
   static constexpr std::string_view kMagic = "SBXROSTR";
   static constexpr std::string_view kWhat = "roster";
-  static constexpr std::uint32_t kLatest = 4;
+  static constexpr std::uint32_t kLatest = 5;
 
   Start start;
   /// The next start needs a majority of each group. The first is this incarnation's machines. Those
@@ -224,6 +224,10 @@ struct Roster {
   /// With this start, until it ends in good order. It follows the other fields in format 2.
   FailedStarts failed;
   std::string archive{};  ///< Its path, while it may lack a save. From format 3 on.
+  /// In its place once the start has ended with all archived, and that checkpoint. From format 5
+  /// on.
+  std::string archived_in{};
+  SetId archived{};
 
   static auto fields(auto& s) { return std::tie(s.start, s.groups); }
 };

@@ -1,0 +1,164 @@
+"""Exit code 75 lets the disks be wiped, whichever runs they hold."""
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.checkpoint.folders import COUNTER, exported, fill_disks, sbx, start
+from tests.support.mpirun import needs_open_mpi
+
+pytestmark = needs_open_mpi
+# Each word is a shot. A `last` one is stopped, and a `dropped` one left at step 10.
+SHOTS = """
+    with sbx.exit_on_error():
+        for shot in words:
+            if shot == "mend":
+                Path("archives/blocked").unlink(missing_ok=True)
+                continue
+            u[...] = 0
+            run = open_run(shot, 10 ** 6 if shot == "last" else 20, checkpoint_every_steps=10,
+                           compress="lossless", checkpoint_archive="archives/" + shot)
+            run.protect_field("u", u, *where)
+            run.begin(**count(u))
+            while run.step() and (shot, run.steps_done()) != ("dropped", 15):
+                if shot == "last":
+                    os.kill(os.getpid(), signal.SIGUSR1)
+            if shot != "dropped":
+                run.finish()
+            del run"""
+
+
+def leave_unarchived(root: Path, machines: int = 2) -> None:
+    """The shot `blocked` finishes with frames, while a file stands in its archive's way."""
+    start(COUNTER, root, "blocked", 10, -1, machines=machines)
+    (root / "archives").mkdir()
+    (root / "archives/blocked").touch()
+    start(COUNTER, root, "blocked", 20, -1, "checkpoint_archive=archives/blocked",
+          machines=machines)
+
+
+def test_a_small_jobs_stop_archives_a_shot_that_it_skips(tmp_path: Path) -> None:
+    leave_unarchived(tmp_path, machines=3)
+    start(SHOTS, tmp_path, "first", "mend", "last", code=75)
+    frames = exported(tmp_path, "archives/blocked", "frames", stores="archives/blocked")
+    assert frames[:, 0, 0, 0].tolist() == [5, 10, 15, 20]
+
+
+def test_a_run_that_cannot_be_archived_is_given_up_as_the_message_says(tmp_path: Path) -> None:
+    leave_unarchived(tmp_path)
+    said = start(SHOTS, tmp_path, "last", code=70).stderr
+    assert f"delete {tmp_path}/stores/0/checkpoints on each machine" in said
+    for machine in 0, 1:
+        shutil.rmtree(tmp_path / f"stores/{machine}/checkpoints")
+    start(SHOTS, tmp_path, "last", code=75)
+
+
+def test_a_stop_sees_the_shots_behind_a_link(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "first", 1, -1)
+    for machine in 0, 1:
+        (tmp_path / f"large{machine}").mkdir()
+        (tmp_path / f"stores/{machine}/runs").symlink_to(tmp_path / f"large{machine}")
+    leave_unarchived(tmp_path)
+    start(SHOTS, tmp_path, "last", code=70)
+
+
+@pytest.mark.parametrize("pattern", ["*.piece", "*.manifest"])
+def test_the_next_job_gives_an_archive_back_what_a_purge_took(tmp_path: Path, pattern: str) -> None:
+    start(SHOTS, tmp_path, "first")
+    max(tmp_path.glob("archives/first/**/" + pattern)).unlink()
+    start("    sbx.tend_stores(comm)", tmp_path)
+    assert exported(tmp_path, "archives/first", stores="archives/first").min() == 20
+
+
+def test_what_the_user_has_removed_stays_away_and_fails_no_stop(tmp_path: Path) -> None:
+    start(SHOTS, tmp_path, "first", "dropped")
+    for folder in "archives", "dropped":
+        shutil.rmtree(tmp_path / folder)
+    start(SHOTS, tmp_path, "last", code=75)
+    assert os.listdir(tmp_path / "archives") == ["last"]
+
+
+def test_a_folder_that_was_moved_does_not_give_its_run_up(tmp_path: Path) -> None:
+    leave_unarchived(tmp_path)
+    (tmp_path / "blocked").rename(tmp_path / "done")
+    start(SHOTS, tmp_path, "mend", "last", code=70)
+
+
+def test_a_stop_reads_every_old_file_of_its_archive(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run("out", 10 ** 6, checkpoint_archive="archive",
+                                       compress="lossless") as run:
+        run.protect_field("u", u, *where)
+        run.begin(**count(u))
+        for number in range(100):
+            run.keep(f"image{number}", u, *where)
+        run.save_next()
+        events, is_spoilt = Path("stores/0/events.jsonl"), False
+        while run.step():
+            if comm.rank == 0 and not is_spoilt and "checkpoint_archived" in events.read_text():
+                for piece in Path("archive").rglob("*-rank0.piece"):
+                    piece.write_bytes(piece.read_bytes()[::-1])
+                is_spoilt = True
+                os.kill(os.getpid(), signal.SIGUSR1)"""
+    start(program, tmp_path, code=75)
+    sbx("verify", tmp_path / "archive")
+
+
+def test_a_second_pass_needs_the_earlier_shots_archived(tmp_path: Path) -> None:
+    program = """
+    u = np.zeros((16, 32, 32))
+    where, shape = ((32, 32, 32), ((16 * comm.rank, 0, 0), u.shape)), u.copy()
+    shape[...] = np.random.default_rng(0).normal(size=u.shape)
+    with sbx.exit_on_error(), open_run("out", 20, checkpoint_archive="archives/out",
+                                       checkpoint_every_steps=10, compress=words[0]) as run:
+        run.protect_field("u", u, *where, norm="energy", weights=np.ones(1))
+        run.begin(**count(u) | dict(advance=lambda a: np.add(u, a[0] * shape, out=u)))
+        while run.step() and (words[0], run.steps_done()) != ("always", 15):
+            pass
+        if words[0] == "off":
+            run.finish()"""
+    leave_unarchived(tmp_path)
+    start(program, tmp_path, "always")
+    said = start(program, tmp_path, "off", code=70).stderr
+    assert "must be taken again" in said and "blocked is not archived" in said
+
+
+def test_a_leader_is_not_archived_ahead_of_its_partner(tmp_path: Path) -> None:
+    program = """
+    def open_one(name):
+        return open_run(name, checkpoint_archive=name + "_archive", checkpoint_every_steps=10)
+    with sbx.exit_on_error(), open_one("leader") as leader, open_one("partner") as partner:
+        leader.protect_field("u", u, *where)
+        partner.protect_field("u", v, *where)
+        if words[0] == "stop":
+            os.kill(os.getpid(), signal.SIGUSR1)
+        leader.begin(**count(u))
+        partner.begin(**count(v))
+        turns = sbx.Turns(leader, partner)
+        while turns.next() and leader.steps_done() != int(words[0]):
+            leader.step()
+            partner.step()"""
+    start(program, tmp_path, 15)
+    (tmp_path / "partner_archive").rename(tmp_path / "away")
+    (tmp_path / "partner_archive").touch()
+    start(program, tmp_path, 25)
+    start(program, tmp_path, "stop", code=70)
+    assert exported(tmp_path, "leader_archive", stores="leader_archive").max() == 10
+    (tmp_path / "partner_archive").unlink()
+    (tmp_path / "away").rename(tmp_path / "partner_archive")
+    start(program, tmp_path, "stop", code=75)
+    for archive in "leader_archive", "partner_archive":
+        assert exported(tmp_path, archive, stores=archive).max() == 20
+
+
+def test_a_repair_finds_a_full_disk_though_the_run_has_an_archive(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    start(COUNTER, tmp_path, "shot0", 20, -1, machines=3)
+    start(COUNTER, tmp_path, "shot1", 10, -1, machines=3)
+    part = min(tmp_path.glob("stores/0/checkpoints/*/*.list")).stem
+    for piece in tmp_path.glob("stores/2/runs/**/*.piece"):
+        piece.unlink()
+    fill_disks(tmp_path, monkeypatch, tmp_path.glob(f"stores/*/checkpoints/*/{part}-rank0.piece"))
+    start(COUNTER, tmp_path, "shot1", 20, -1, "checkpoint_archive=archive", machines=3)
+    assert exported(tmp_path, "shot1").min() == 20

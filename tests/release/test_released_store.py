@@ -39,6 +39,13 @@ def test_an_exact_start_takes_its_lossy_steps_again(out: Path) -> None:
     assert np.array_equal(np.load(out / "traces.npy"), np.load(raw / "traces.npy"))
 
 
+@pytest.mark.parametrize("laplacian", ["transposes", "fft", "edges"])
+def test_its_result_opens_on_another_layout(release: Path, out: Path, laplacian: str) -> None:
+    solve(RUN, out, [2, 2], steps=90, layout="pencils", laplacian=laplacian)
+    assert summary(out)["first_step"] == 90
+    assert np.array_equal(np.load(out / "traces.npy"), np.load(release / "traces.npy"))
+
+
 def test_a_run_of_0_5_keeps_its_stencils(tmp_path: Path) -> None:
     """It has taken 25 steps. slice.npy is what that release wrote after all 60."""
     shutil.unpack_archive(HERE / "shallow-0.5.tar.xz", tmp_path)

@@ -5,10 +5,17 @@ from pathlib import Path
 import pytest
 
 from tests.checkpoint.folders import COUNTER, fail_reads, sbx, start
-from tests.support.mpirun import BUILD, MPIEXEC, needs_open_mpi, run
+from tests.support.mpirun import BUILD, MPIEXEC, PYTHON, needs_open_mpi, run
 from tests.wave import solver
 
 SBX = BUILD / "bin/sbx"
+
+
+@needs_open_mpi
+def test_an_archive_with_no_store_to_fill_it_is_refused(tmp_path: Path) -> None:
+    program = ("import sbx; from mpi4py import MPI\nwith sbx.exit_on_error(): "
+               f"sbx.Run(MPI.COMM_WORLD, steps=3, checkpoint_archive='{tmp_path}')")
+    assert "give a checkpoint folder" in run([PYTHON, "-c", program], 64).stderr
 
 
 @needs_open_mpi

@@ -50,7 +50,7 @@ def test_positions_keep_their_accuracy_at_any_depth(tmp_path: Path, depth_m: flo
     keys = land_shot(1500, [803.5, 640, depth_m], 1500 / 160, 0.14, grid=[96, 64, 48], dt_s=0.0008,
                      steps=560, receivers_m=[[803.5 + 20 * cells, 640, z] for cells in (4, 6, 8, 13)
                                              for z in (0.1, 2, 5, 15, 25)])
-    out = solve(write_run(tmp_path, keys), tmp_path / "out", [2])
+    out = solve(write_run(tmp_path, keys), tmp_path / "out", [2], positions="exact")
     assert errors(out, keys, 1500).max() < 0.007
 
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checkpoint/protocol/lookup.hpp"
+#include "checkpoint/protocol/other_members.hpp"
 #include "checkpoint/protocol/own_store.hpp"
 
 namespace sbx::checkpoint {
@@ -119,6 +120,9 @@ Task<bool> Visit::can_read_all(bool with_state) const {
 }
 
 Task<> Visit::read() {
+  const std::optional<SetId> id = manifest_.value().id();
+  if (const bool has_more = co_await fetch_from_members(*cluster_, stores_, id); has_more)
+    stores_ = co_await inspect_stores(*cluster_, false);
   if (const bool is_whole = co_await can_read_all(true); is_whole) co_return;
   is_unreadable_ = true;
   damaged_runs_.insert(run_.value());

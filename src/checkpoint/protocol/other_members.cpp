@@ -1,0 +1,78 @@
+#include "checkpoint/protocol/other_members.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "checkpoint/protocol/lookup.hpp"
+
+namespace sbx::checkpoint {
+namespace {
+
+/// Whether machines with no rank of this run may have a further checkpoint, or files that its
+/// furthest lacks.
+Task<bool> needs_other_members(const Cluster& cluster, const StoresFound& seen, SetId best,
+                               Wanted& wanted) {
+  Lookup files(cluster, seen);
+  const std::optional<Manifest> manifest = co_await files.fetch(best);
+  if (!manifest) co_return true;
+  const auto is_there = [&](const PieceSet& set) { return files.has_all(set); };
+  const auto is_here = [&](const std::string& name) {
+    return std::ranges::count(cluster.names(), name) > 0;
+  };
+  if (std::ranges::all_of(manifest->sets, is_there)) wanted.restorable = best;
+  for (const auto& part : manifest->parts()) wanted.parts.push_back(part.set);
+  if (seen.last &&
+      2 * std::ranges::count_if(seen.last->groups[0], is_here) < std::ssize(seen.last->groups[0])) {
+    co_return true;
+  }
+  co_return !std::ranges::all_of(manifest->sets, is_there) ||
+      (!manifest->parts().empty() && !(std::ranges::all_of(manifest->machines, is_here) &&
+                                       std::ranges::all_of(manifest->former_machines, is_here)));
+}
+
+}  // namespace
+
+Task<bool> fetch_from_members(Cluster& cluster, const StoresFound& seen,
+                              std::optional<SetId> visited) {
+  const std::vector<SetId> candidates = seen.candidates();
+  if (!cluster.settings().has_members || candidates.empty()) co_return false;
+  const SetId best = visited.value_or(candidates.front());
+  request::Fetch fetch;
+  if (const bool needs = co_await needs_other_members(cluster, seen, best, fetch); !needs)
+    co_return false;
+  fetch.run = best.incarnation.run();
+  if (seen.last) fetch.last = seen.last->start.incarnation;
+  std::vector<int> takers;
+  std::set<PieceId> present;
+  for (std::size_t m = 0; m < seen.machines.size(); ++m) {
+    fetch.own_members.push_back(cluster.placement().machines()[m].member);
+    const auto& store = seen.machines[m];
+    if (!store) continue;
+    present.insert(store->pieces.begin(), store->pieces.end());
+    if ((store->manifests.empty() && !visited) || store->holds_run(fetch.run))
+      takers.push_back(cluster.keepers()[m]);
+  }
+  if (takers.empty()) co_return false;
+  fetch.shares = static_cast<int>(takers.size());
+  std::map<int, request::Fetch> asks;
+  for (; fetch.share < fetch.shares; ++fetch.share) asks[takers[fetch.share]] = fetch;
+  for (const PieceId& id : present)
+    asks[takers[Wanted::share_of(id, fetch.shares)]].present.push_back(id);
+  auto round = cluster.calls().ask_each(asks, cluster.long_deadline_s());
+  const auto replies = co_await round;
+  std::int64_t files = 0;
+  for (const auto& reply : replies) {
+    if (reply.error) cluster.world().say(reply.error->what());
+    files += reply.value.files;
+    auto& witnesses = cluster.settings().far_witnesses;
+    if (!visited) witnesses = std::max(witnesses, reply.value.witnesses);
+  }
+  if (files > 0) {
+    cluster.world().say(
+        fmt::format("{} files came from machines that have no rank of this run", files));
+  }
+  co_return files > 0;
+}
+
+}  // namespace sbx::checkpoint

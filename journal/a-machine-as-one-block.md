@@ -16,8 +16,7 @@ The floor is the step with one rank on each machine.
 | Large machines | Smaller blocks, if a worker would have under 2 bands, or under 8 of over 256 x 256 | With one block, a flat grid would use a few of 128 cores. One rank's work rose from 2.6 ns a cell on blocks of 96 to 3.4 on 256 and 5.9 on 512 |
 | Waiting | A futex in shared memory. A sleeper wakes after 2 ms, and then at most every 20 | It must still move MPI's collectives and its own saves |
 | Memory | A rank's array for exact steps is its part of the window | A window of its own would add a field. A change between the two uses costs a barrier |
-| Windows | Never freed. The last rank to leave gives the pages back, and the mapping serves again | Freeing is collective, and an operator may be dropped on one rank alone |
-| A full `/dev/shm` | The room is asked first, and the pages are filled from `/dev/zero`. If any machine fails, all ranks stay apart | A store would raise `SIGBUS`, where the kernel's write only fails |
+| Windows | [System V segments](windows-with-no-file.md). If any machine has none to give, all ranks stay apart | Freeing one of MPI's is collective, and an operator may be dropped on one rank alone |
 | Histories | A machine's ranks have one allowance | The worker holds the histories of all |
 | The link | A worker has its sleepers' share in the pacer, and nothing is relayed | A gateway must not sleep |
 | Exact steps | Unchanged | Their bits, the checks and the stores depend on the ranks' own boxes. The link bounds them, and the relay already joins their small frames |

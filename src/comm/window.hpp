@@ -1,4 +1,5 @@
-// Memory that some ranks of a machine share. See journal/a-machine-as-one-block.md.
+// Memory that some ranks of a machine share. See journal/a-machine-as-one-block.md and
+// journal/windows-with-no-file.md.
 #pragma once
 
 #include <cstddef>
@@ -11,12 +12,13 @@
 
 namespace sbx::comm {
 
-/// One of MPI's shared windows, in which each of the *mates* has a part. Dropping it waits for
-/// nobody: the last mate gives its pages back, and a later window takes its place.
+/// A System V segment, in which each of the *mates* has a part. It lies in no file system, so it
+/// has room wherever private memory would. Dropping it waits for nobody, and the kernel frees it
+/// once the last mate has dropped it or died.
 class Window {
  public:
   /// Collective over all of `comm`. Mates give the same ascending ranks, their own among them. It
-  /// is all zeros. Nothing on every rank, if any mates share no memory or have too little of it.
+  /// is all zeros. Nothing on every rank, if any mates cannot share it.
   static std::optional<Window> make(const Communicator& comm, std::span<const int> mates,
                                     std::int64_t own_bytes);
 
@@ -24,19 +26,17 @@ class Window {
   [[nodiscard]] std::span<std::byte> all() const { return all_; }
   [[nodiscard]] std::span<std::byte> own() const { return own_; }
 
-  /// Gives back the pages of this rank's part, which nobody may touch until `commit_own`.
+  /// Gives back the pages of this rank's part.
   void release_own() const;
-  /// Takes them now, since a first touch that found none left would end the process.
-  [[nodiscard]] bool commit_own() const;
+  /// Takes them now, so that they lie near this rank's core. They are then zeros.
+  void commit_own() const;
   /// Once all parts are committed.
   void ask_for_huge_pages() const;
-
-  struct Mapping;
 
  private:
   Window() = default;
 
-  std::shared_ptr<Mapping> mapping_;
+  std::shared_ptr<std::byte> segment_;
   std::span<std::byte> all_;
   std::span<std::byte> own_;
 };

@@ -1,6 +1,9 @@
 // Lossy steps in which the ranks of a machine act as one block.
 #include <fmt/ranges.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -8,6 +11,15 @@
 #include "reference.hpp"
 #include "run/access.hpp"
 #include "settings.hpp"
+
+// If set, the kernel attaches no window to this process. MPI asks for no place.
+static bool is_refused = false;
+
+extern "C" void* shmat(int id, const void* place, int flags) noexcept {
+  // NOLINTNEXTLINE(*-vararg, performance-no-int-to-ptr)
+  return reinterpret_cast<void*>(
+      syscall(SYS_shmat, is_refused && place != nullptr ? -1 : id, place, flags));
+}
 
 namespace sbx::test {
 namespace {
@@ -135,34 +147,47 @@ TEST(Blocks, LetRanksWithNoBoxSleepToo) {
 TEST(Blocks, StayApartIfOneMachineHasNoSharedMemory) {
   const auto machine = on(kPairsAlongX);
   const double joined = bytes_of_a_laplacian(own_box());
-  // It has no bytes free.
-  const Variable folder("OMPI_MCA_osc_sm_backing_directory", world_rank() == 5 ? "/proc" : "");
-  EXPECT_GT(bytes_of_a_laplacian(own_box()), 1.05 * joined);
-}
-
-/// The shared memory that this process has mapped, and the part that it holds, in kB.
-std::array<std::int64_t, 2> window_kilobytes() {
-  std::array<std::int64_t, 2> sizes{};
-  std::ifstream maps("/proc/self/smaps");
-  bool counts = false;
-  for (std::string line; std::getline(maps, line);) {
-    if (line.find('-') < line.find(' ')) counts = line.find("osc_sm") != std::string::npos;
-    if (counts && line.starts_with("Size:")) sizes[0] += std::stoll(line.substr(5));
-    if (counts && line.starts_with("Rss:")) sizes[1] += std::stoll(line.substr(4));
+  for (const int rank : {5, 7}) {
+    sbx::Run run(MPI_COMM_WORLD, lossy);
+    Fft<double> fft(run, {kGrid, kSpacing, own_box()});
+    is_refused = world_rank() == rank;
+    EXPECT_GT(Stepper(run, fft, own_box(), symbols::laplacian()).bytes_of_a_step(), 1.05 * joined);
+    is_refused = false;
   }
-  return sizes;
 }
 
-TEST(Blocks, GiveTheirMemoryBackAndUseItsWindowsAgain) {
+TEST(Blocks, NeedNoRoomInAnyFile) {
   const auto machine = on(kSquares);
-  const auto after_a_run = [] {
-    bytes_of_a_laplacian(own_box());
-    MPI_Barrier(MPI_COMM_WORLD);
-    return window_kilobytes();
-  };
-  const auto first = after_a_run();
-  EXPECT_EQ(after_a_run(), first);
-  EXPECT_LT(first[1], 400);
+  const double joined = bytes_of_a_laplacian(own_box());
+  sbx::Run run(MPI_COMM_WORLD, lossy);
+  Fft<double> fft(run, {kGrid, kSpacing, own_box()});
+  rlimit old{};
+  getrlimit(RLIMIT_FSIZE, &old);
+  const rlimit small{100'000, old.rlim_max};
+  setrlimit(RLIMIT_FSIZE, &small);
+  EXPECT_EQ(Stepper(run, fft, own_box(), symbols::laplacian()).bytes_of_a_step(), joined);
+  setrlimit(RLIMIT_FSIZE, &old);
+}
+
+int mapped_segments() {
+  int count = 0;
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);)
+    count += line.find("/SYSV") != std::string::npos ? 1 : 0;
+  return count;
+}
+
+TEST(Blocks, GiveTheirMemoryBack) {
+  const auto machine = on(kSquares);
+  bytes_of_a_laplacian(own_box());  // MPI may map segments of its own.
+  const int before = mapped_segments();
+  {
+    sbx::Run run(MPI_COMM_WORLD, lossy);
+    Fft<double> fft(run, {kGrid, kSpacing, own_box()});
+    const Stepper stepper(run, fft, own_box(), symbols::laplacian());
+    EXPECT_GT(mapped_segments(), before);
+  }
+  EXPECT_EQ(mapped_segments(), before);
 }
 
 }  // namespace

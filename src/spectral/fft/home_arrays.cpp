@@ -108,8 +108,7 @@ std::span<std::byte> HomeArrays::array(std::size_t field) {
 // A rank's part holds lines of its mates' boxes too.
 void HomeArrays::take_own_parts() {
   if (state_ == State::shared) wait(kDrained);
-  if (state_ == State::resting && !std::ranges::all_of(windows_, &comm::Window::commit_own))
-    throw Error(Exit::halted, "the shared memory in /dev/shm has run out during the run");
+  if (state_ == State::resting) std::ranges::for_each(windows_, &comm::Window::commit_own);
   state_ = State::own;
 }
 

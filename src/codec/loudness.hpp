@@ -1,28 +1,29 @@
-// The rms of the whole field that a plan's pieces are cut from, for a codec that goes by it.
+// The rms of the whole field that a plan's pieces are cut from, for a codec that goes by it. See
+// journal/the-cap-on-a-block.md.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <utility>
 
+#include "base/square.hpp"
 #include "codec/coder.hpp"
 
 namespace sbx::codec {
 
-/// Of one use. In a measured step the encoders add up their pieces, and the exchanger then sums
-/// that over all ranks. It is kept against the noise, which follows the field until the next.
+/// Of one use, in real steps. The encoders measure their pieces, and the exchanger sums that over
+/// all ranks. No step waits for its own sum, so it goes by a forecast from the last few.
 class Loudness {
  public:
-  using Squares = std::array<double, 2>;  ///< Of the values, and of the noise that they may get.
+  using Squares = std::array<double, 2>;  ///< Their sum and their number.
 
-  static constexpr std::uint64_t kPeriod = 32;
-  /// A total holds until the next one has been summed.
-  static constexpr std::uint64_t kLifetime = kPeriod + 3;
-
-  [[nodiscard]] static bool is_measured_in(std::uint64_t step) { return step % kPeriod == 0; }
+  /// The steps from one sum to the next. A sum must arrive within as many.
+  static constexpr std::uint64_t kPeriod = 4;
 
   /// Each encoder has its own, so that the sum does not depend on which thread is first.
   Squares& part(const Site& site) { return parts_[{site.receiver, site.chunk}]; }
@@ -32,20 +33,41 @@ class Loudness {
     for (auto& [chunk, part] : parts_) add(sum, std::exchange(part, {}));
     return sum;
   }
-  void set(std::uint64_t step, const Squares& total) {
-    const double ratio = std::sqrt(total[0] / total[1]);
-    over_noise_ = std::isfinite(ratio) ? ratio : 0;
-    measured_ = step;
+
+  /// A sum must hold for two more periods, in which its fall may go on, or a recent one come back
+  /// and steepen. The recent low already has most of a quick swing.
+  void note(const Squares& total) {
+    if (total[0] == 0) return;
+    const double rms = std::sqrt(total[0] / total[1]);
+    if (!std::isnormal(rms)) return forget();
+    recent_.push_back({rms, recent_.empty() ? kFirstFall : rms / recent_.back().rms});
+    if (recent_.size() > kRecent) recent_.pop_front();
+    const double fall = std::min(std::ranges::min(recent_, {}, &Sample::fall).fall, 1.0);
+    const double low = std::ranges::min(recent_, {}, &Sample::rms).rms;
+    least_rms_ = std::min(rms * base::square(recent_.back().fall),
+                          low * std::max(base::square(fall * fall), kLeastOfLow));
   }
-  /// 0 if it is not known, or is out of date.
-  [[nodiscard]] double over_noise(std::uint64_t step) const {
-    return step > measured_ && step <= measured_ + kLifetime ? over_noise_ : 0;
+  void forget() {
+    take();
+    recent_.clear();
+    least_rms_ = 0;
   }
+  /// Until the next sum arrives. 0 if it is not known.
+  [[nodiscard]] double least_rms() const { return least_rms_; }
 
  private:
+  struct Sample {
+    double rms = 0;
+    double fall = 1;  ///< That rms over the one before.
+  };
+
+  static constexpr std::size_t kRecent = 8;
+  static constexpr double kFirstFall = 0.7;
+  static constexpr double kLeastOfLow = 0.25;
+
   std::map<std::pair<int, std::int64_t>, Squares> parts_;
-  std::uint64_t measured_ = 0;
-  double over_noise_ = 0;
+  std::deque<Sample> recent_;
+  double least_rms_ = 0;
 };
 
 /// A `Codec` that is also this gets its sums taken.

@@ -4,7 +4,7 @@ namespace sbx::exchange {
 
 using codec::Loudness;
 
-static_assert(Loudness::kLifetime == Loudness::kPeriod + comm::kStepsOfSlack);
+static_assert(comm::kStepsOfSlack <= Loudness::kPeriod);
 
 Loudness* LoudnessSum::loudness_of(Use use) const {
   const auto& coders = context_->accounts[use.plan].holdings.coders;
@@ -12,37 +12,41 @@ Loudness* LoudnessSum::loudness_of(Use use) const {
 }
 
 void LoudnessSum::end_step() {
-  if (context_->aside) return;
-  const auto step = context_->steps_ended;
-  const bool is_known = measured_ && step > *measured_ && step < *measured_ + Loudness::kLifetime;
-  const bool measures = !is_known || Loudness::is_measured_in(step);
-  if (measures || step >= measured_.value_or(0) + comm::kStepsOfSlack) finish();
-  if (!measures || !context_->compresses()) return;
-
-  uses_.clear();
-  std::vector<double> shares;
+  if (context_->aside || !context_->most_of_field) return;
+  if (!context_->compresses() || !context_->has_noise()) return forget();
   for (const Use use : context_->uses) {
-    const Account& account = context_->accounts[use.plan];
-    const auto found = account.uses.find(use.index);
-    if (!account.has_loudness || found == account.uses.end() || found->second.noise.empty())
-      continue;
-    uses_.push_back(use);
+    if (context_->accounts[use.plan].has_loudness) uses_.insert(use);
+  }
+  const auto step = context_->lossy_steps_in_a_row++;
+  if (step % Loudness::kPeriod == comm::kStepsOfSlack) finish();
+  if (step % Loudness::kPeriod != 0 || uses_.empty()) return;
+
+  finish();
+  summed_.assign(uses_.begin(), uses_.end());
+  std::vector<double> shares;
+  for (const Use use : summed_) {
     Loudness* loudness = loudness_of(use);
     const auto own = loudness != nullptr ? loudness->take() : Loudness::Squares();
     shares.insert(shares.end(), own.begin(), own.end());
   }
-  if (uses_.empty()) return;
-  measured_ = step;
   sum_.emplace(*comm_, shares);
-  if (!is_known) finish();
+  if (step == 0) finish();
+}
+
+void LoudnessSum::forget() {
+  for (const Use use : std::exchange(uses_, {})) {
+    if (Loudness* loudness = loudness_of(use)) loudness->forget();
+  }
+  summed_.clear();
+  context_->lossy_steps_in_a_row = 0;
 }
 
 void LoudnessSum::finish() {
   if (!sum_) return;
   const auto totals = sum_->totals();
-  for (std::size_t i = 0; i < uses_.size() && measured_; ++i) {
-    if (Loudness* loudness = loudness_of(uses_[i]))
-      loudness->set(*measured_, {totals[2 * i], totals[2 * i + 1]});
+  for (std::size_t i = 0; i < summed_.size(); ++i) {
+    if (Loudness* loudness = loudness_of(summed_[i]))
+      loudness->note({totals[2 * i], totals[2 * i + 1]});
   }
   sum_.reset();
 }

@@ -1,8 +1,8 @@
 // Sums each `codec::Loudness` over the ranks, and hands it back a fixed number of steps later.
 #pragma once
 
-#include <cstdint>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "comm/late_sum.hpp"
@@ -17,10 +17,11 @@ class LoudnessSum {
 
   /// See `Exchanger::sum_on`.
   void sum_on(const comm::Communicator& comm) { comm_ = &comm; }
-  /// Only the first lossy step waits, since blocks cost far more bits until the sum is known.
+  /// It passes over test steps. Only the first lossy step waits, since blocks go losslessly until
+  /// the sum is known.
   void end_step();
   /// The next steps are of another field. It never waits.
-  void forget() { measured_.reset(); }
+  void forget();
   /// Waits for the sum in flight.
   void finish();
 
@@ -29,8 +30,8 @@ class LoudnessSum {
 
   Context* context_;
   const comm::Communicator* comm_;
-  std::optional<std::uint64_t> measured_;  ///< The step of the last sum.
-  std::vector<Use> uses_;                  ///< Those that it covers.
+  std::set<Use> uses_;       ///< Those that have come, which not each step need have.
+  std::vector<Use> summed_;  ///< Those that the sum covers.
   std::optional<comm::LateSum> sum_;
 };
 

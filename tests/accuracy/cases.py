@@ -69,7 +69,7 @@ class Case:
 UNIFORM = np.full(GRID, 3000.0)
 FAST_INCLUSION = inclusion(6000, 600, np.s_[12:20, 12:20, 12:20])
 
-# In these the error is all there at the end, so the estimate must match it.
+# In these the error is all there at the end, so the estimate must cover it, and be near it.
 CLOSED = {
     "plain": Case(),
     "float64": Case(keys={"precision": "float64"}),

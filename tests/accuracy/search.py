@@ -84,7 +84,30 @@ def near_round_off(draw: Random) -> Case:
         "receivers_m": draw.choice([[], case.keys["receivers_m"]])})
 
 
-FAMILIES: dict[str, Callable[[Random], Case]] = {"any": any_run, "round_off": near_round_off}
+def plate_at_a_cut(draw: Random) -> Case:
+    """Noise enters at the cuts, so it does most harm where a thin, fast plate lies there."""
+    air, water, salt, steel = 340, 1480, 4500, 5900
+    around, plate = draw.choice([(water, steel), (water, salt), (air, steel), (water, air)])
+    grid = 4 * draw.randint(12, 24), 2 * draw.randint(12, 20), draw.randint(16, 32)
+    layout, ranks = draw.choice([("slabs", (1, 1)), ("slabs", (1,) * 4), ("slabs", (3, 1)),
+                                 ("pencils", (1,) * 4)])
+    # Every layout has a cut at the ends of an axis, however unequal its boxes are.
+    axis = draw.randrange(2 if layout == "pencils" else 1)
+    cut = draw.choice([0, 0, grid[axis] // 2, 3 * grid[axis] // 4])
+    speeds = np.full(grid, around, float)
+    speeds.swapaxes(0, axis)[draw.choice([[cut], [cut - 1], [cut - 1, cut]])] = plate
+    peak_hz = around / SPACING_M * draw.uniform(0.1, 0.25)
+    steps = draw.randint(1000, 3000)
+    return Case(speeds, {
+        "grid": list(grid), "steps": steps, "snapshot_every_steps": steps // 10, "layout": layout,
+        "laplacian": draw.choice(["fft", "fft", "fft_edges", "transposes", "edges"]),
+        "sources": [{"position_m": [SPACING_M * (n // 8) for n in grid], "peak_hz": peak_hz,
+                     "delay_s": 1.3 / peak_hz, "amplitude": 1e9}],
+        "receivers_m": [], "tolerance": 1e-3}, ranks=ranks)
+
+
+FAMILIES: dict[str, Callable[[Random], Case]] = {
+    "any": any_run, "round_off": near_round_off, "plates": plate_at_a_cut}
 
 
 def attempt(family: str, seed: int) -> bool:
@@ -94,8 +117,11 @@ def attempt(family: str, seed: int) -> bool:
         errors, report = case.measure(Path(folder))
     tolerance = case.keys["tolerance"]
     broken = errors.violations(tolerance)
+    if family == "plates" and errors.state > report["error_estimate"]:
+        broken.append("the estimate")
     print(f"{seed} state {errors.state / tolerance:.2f} traces {errors.traces / 2 / tolerance:.2f}"
           f" worst {errors.worst_trace / 10 / tolerance:.2f}"
+          f" estimate {report['error_estimate'] / tolerance:.2f}"
           f" ratio {report['bytes_raw'] / report['bytes_sent']:.1f}"
           f" passes {1 + report['steps_given_up'] // report['steps']}"
           f"{' guard tripped' * report['guard_tripped']}{' BROKEN' * bool(broken)}", flush=True)

@@ -31,7 +31,7 @@ def test_promise_5_through_restarts(tmp_path: Path, monkeypatch: pytest.MonkeyPa
     out = solve(tmp_path / "lossy", 3, 2000, "always")
     errors, report = compare(out, raw), summary(out)
     assert errors.violations() == []
-    assert report["error_estimate"] == pytest.approx(errors.state, rel=0.3)
+    assert 1.2 < report["error_estimate"] / errors.state < 2.2
     assert report["restarts"] == 3
     assert not report["guard_tripped"]
     assert report["bytes_sent"] < report["bytes_raw"] / 2
@@ -42,7 +42,7 @@ def test_promise_5_with_blocks_that_have_corners(tmp_path: Path) -> None:
     out = solve(tmp_path / "lossy", 4, 800, "always")
     errors, report = compare(out, raw), summary(out)
     assert errors.violations(1e-3, 800 / 2000) == []
-    assert report["error_estimate"] == pytest.approx(errors.state, rel=0.3)
+    assert 1.2 < report["error_estimate"] / errors.state < 2.2
     assert report["bytes_sent"] < report["bytes_raw"] / 2
 
 

@@ -32,13 +32,14 @@ def test_the_promise_holds_and_the_guard_stays_quiet(tmp_path: Path, name: str) 
     assert not report["guard_tripped"]
     if name in CLOSED:
         assert report["bytes_sent"] < report["bytes_raw"] / 2
-        assert 0.7 < report["error_estimate"] / errors.state < 1.5
+        # Some of the faint run's noise is too small for float32, and is booked but not added.
+        assert 1 <= report["error_estimate"] / errors.state < (2.6 if name == "faint" else 2.1)
     elif name == "ends_as_the_source_fires":
         # The energy outgrows the error after step 90, so each estimate is held to its own step.
-        assert 0.8 < report["error_estimate"] / final_error(tmp_path, 110) < 1.25
+        assert 1 <= report["error_estimate"] / final_error(tmp_path, 110) < 1.55
         (shorter := tmp_path / "shorter").mkdir()
         early = replace(case, keys=case.keys | {"steps": 90, "budget_steps": 110})
-        assert 0.8 < early.measure(shorter)[1]["error_estimate"] / errors.state < 1.25
+        assert 1 <= early.measure(shorter)[1]["error_estimate"] / errors.state < 1.55
     elif name in OTHERS:
         assert report["error_estimate"] >= 0.6 * errors.state
     else:
@@ -50,6 +51,24 @@ def test_the_promise_holds_and_the_guard_stays_quiet(tmp_path: Path, name: str) 
                                           ("any", 337), ("round_off", 204)])
 def test_what_the_search_has_found(family: str, seed: int) -> None:
     assert attempt(family, seed)
+
+
+@pytest.mark.parametrize("seed", [2, 3, 5, 13])
+def test_the_estimate_covers_the_error_of_a_plate_at_a_cut(seed: int) -> None:
+    assert attempt("plates", seed)
+
+
+@pytest.mark.parametrize("share_of_estimate, is_kept", [(0.9, False), (1.01, False), (1.08, True)])
+def test_a_lower_tolerance_keeps_only_a_result_that_meets_it(
+        tmp_path: Path, share_of_estimate: float, is_kept: bool) -> None:
+    run_file = Case(keys={"receivers_m": [], "steps": 400}).write(tmp_path)
+    out = solve(run_file, tmp_path / "lossy", [1, 1], checkpoint_every_s=600)
+    lower = share_of_estimate * summary(out)["error_estimate"]
+    solve(run_file, out, [1, 1], checkpoint_every_s=600, tolerance=lower)
+    assert summary(out)["steps_given_up"] == (0 if is_kept else 400)
+    assert 0.5 * lower < summary(out)["error_estimate"] < lower
+    raw = solve(run_file, tmp_path / "raw", [2], compress="off")
+    assert compare(out, raw, Medium.of(run_file)).violations(lower) == []
 
 
 @pytest.mark.parametrize("precision, margin", [("float32", 1e-9), ("float64", 1e-8)])

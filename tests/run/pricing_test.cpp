@@ -215,10 +215,12 @@ TEST(Pricing, PricesAnOrderAheadIfATestStepHasIt) {
 }
 
 TEST(Pricing, ChecksTheStoredPricesAtEachStart) {
+  const double unbroken = outcome_of({}).error;
+  EXPECT_GT(unbroken, 0.3 * kTolerance);
   for (const double unit : {1.0, 2.0, 8.0, 0x1p-10, 0x1p40}) {
     const auto outcome = outcome_of({}, Medium{.unit = unit});
     expect_lossy_and_right(outcome);
-    EXPECT_GT(outcome.error, 0.6 * kTolerance);
+    EXPECT_GT(outcome.error, 0.8 * unbroken);
   }
 }
 

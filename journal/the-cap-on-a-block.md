@@ -22,4 +22,5 @@ loses over 5% within seven, leaves blocks over the cap until the next sum. They 
 
 - Until the first sum is known, whole blocks go losslessly. That is one step of each start, and the next 32 have a quarter of the cap.
 - A field that fades keeps its bits, and so does a short run. `thin_fast_plate_at_a_cut`, of 600 steps, went from 29 to 23 times fewer bytes than raw.
+- Rough test steps between real ones had errors of 1%, and now keep the cap too. Those before the first real step and after the last have only their declared bounds.
 - Each block is measured in every fourth step, and no longer in every 32nd.

@@ -42,6 +42,7 @@ void Run::Impl::find_copied_arrays() {
 }
 
 void Run::Impl::keep_copied_arrays() {
+  has_copied_start_ |= !copied_arrays_.empty();
   for (const std::size_t array : std::exchange(copied_arrays_, {})) {
     if (steps_done() == 0)
       as_kept_field(state_, array, [this](const auto& field) { checkpointer_.keep(field); });
@@ -56,9 +57,12 @@ void Run::Impl::recall_copied_arrays() {
     return !checkpointer_.kept()->has_restored(kept_name(array));
   });
   if (copied_arrays_.empty()) return;
+  has_copied_start_ = true;
   checks_.amend_initial_state([this] {
+    const std::uint64_t given = state_.digest();
     for (const std::size_t array : std::exchange(copied_arrays_, {}))
       as_kept_field(state_, array, [this](const auto& field) { checkpointer_.recall(field); });
+    resumed_.has_recalled_start = comm_.any(state_.digest() != given);
   });
 }
 

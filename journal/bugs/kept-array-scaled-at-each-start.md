@@ -1,0 +1,9 @@
+# A kept array was scaled again at each start
+
+A model that tested 0.5 (saves) found `kept_array_scaled_again_at_each_start`. The same command gave 20, 10 and 5, and the original was gone.
+
+**Cause.** Reads were noted only until the run's end, so nothing refused to replace an array by what was made from it.
+
+**Fix.** That is refused after the end too, unless the same start has first kept the array anew.
+
+**Test.** `tests/run/test_stored_results.py`: `test_a_result_is_not_replaced_by_what_was_made_from_it`. **Cost.** None.

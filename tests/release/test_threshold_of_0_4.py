@@ -33,3 +33,10 @@ def test_a_job_that_takes_some_steps_in_each_start_goes_on(out: Path) -> None:
     assert result.stdout.split() == ["6", "21"]
     assert "an older sbx finished this run at step 4" in result.stderr
     assert start(out, "8 after").stdout.split() == ["8", "36"]
+
+
+def test_the_refusal_outlasts_a_save(out: Path) -> None:
+    text = (HERE / "threshold.py").read_text()
+    saving = text.replace("break", "run.save_next(), run.step(), sys.exit()")
+    mpirun([PYTHON, "-c", saving, out, "6", "after"], (1, 1))
+    assert "start over with a new folder" in start(out, "4 before", 64).stderr

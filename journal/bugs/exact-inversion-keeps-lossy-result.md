@@ -1,0 +1,9 @@
+# An inversion kept its lossy result when asked for an exact one
+
+A model that tested 0.5 (loops) found `exact_inversion_keeps_lossy_result`. One that tested a trial fix found `block_bound_0_keeps_lossy_inversion`. Both jobs took no step, and returned the lossy bits.
+
+**Cause.** The outer run had lost nothing itself, and a finished one never opens its inner runs.
+
+**Fix.** An inner run passes its `Loss` to the runs around it, in the terms of all four options that bound one. The trial fix passed only the error. Each part is capped by what the outer run allows, or an exact outer run with lossy inner ones would start over for ever. So such a run still cannot tell.
+
+**Test.** `tests/run/test_outlived_results.py`: `test_an_outer_run_starts_over_for_its_inner_runs_loss`. **Cost.** None.

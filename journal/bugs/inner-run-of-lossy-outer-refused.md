@@ -1,0 +1,9 @@
+# An inner run that was made from a lossy field could not resume
+
+A model that tested 0.5 (loops) found `inner_run_of_lossy_outer_refused`. After one stop, every start gave 64.
+
+**Cause.** The outer run's lossy step does not repeat. The inner run was taken again if that had changed its first state, but refused if it had changed its source or medium.
+
+**Fix.** `Checks::doubt_for_new_noise` serves both.
+
+**Test.** `tests/run/test_outlived_results.py`: `test_an_inner_run_whose_source_has_new_noise_is_taken_again`. **Cost.** That inner run loses its saved steps.

@@ -1,0 +1,106 @@
+"""A result is as old as the oldest thing that it was made from."""
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.checkpoint import folders
+from tests.support.mpirun import PYTHON, ROOT, mpirun, needs_open_mpi
+
+pytestmark = needs_open_mpi
+# The ranks swap halves of an array in each step, which may lose bits.
+SWAP = """
+    def swapping(run, w, seed=0):
+        w[...] = np.random.default_rng([seed, comm.rank]).normal(size=w.shape)
+        plan = run.plan_alltoallv(w.dtype, comm, [48, 48], [0, 48], [48, 48], [0, 48])
+        run.protect_field("u", w, *where)
+        return dict(advance=lambda _: plan.exchange(w.copy(), w), energy=count(w)["energy"])
+    image = np.zeros(u.shape)"""
+TELL = """
+    if comm.rank == 0:
+        print(image.tobytes().hex())"""
+
+
+def told(program: str, root: Path, words: str) -> str:
+    root.mkdir(exist_ok=True)
+    return folders.start(SWAP + program + TELL, root, *words.split()).stdout
+
+
+@pytest.mark.parametrize("exact", ["compress='off'", "compress='always',block_bound=0"])
+def test_an_outer_run_starts_over_for_its_inner_runs_loss(exact: str, tmp_path: Path) -> None:
+    inversion = """
+    options = eval(f"dict({words[0]})")
+    with sbx.exit_on_error(), open_run("outer", 2, **options) as outer:
+        outer.protect_field("u", u, *where)
+        outer.protect_image("image", image, *where)
+        def solve_inner(n):
+            with open_run(f"inner{n}", **options) as inner:
+                inner.solve(**swapping(inner, v))
+            image[...] += v
+        outer.solve(**count(u), after_step=solve_inner)"""
+    right = told(inversion, tmp_path / "right", exact)
+    assert told(inversion, tmp_path / "job", "compress='always'") != right
+    assert told(inversion, tmp_path / "job", exact) == right
+
+
+def test_an_inner_run_whose_source_has_new_noise_is_taken_again(tmp_path: Path) -> None:
+    program = SWAP + """
+    with sbx.exit_on_error(), open_run("outer", compress="always", tolerance=0.03) as outer:
+        def body(n):
+            if n == 49:
+                outer.save_next()
+            if n != 50:
+                return
+            with open_run("inner") as inner:
+                inner.protect_field("v", v, *where)
+                inner.solve(**count(v) | dict(advance=lambda s: np.add(v, s[0] * u, out=v)))
+            assert np.allclose(v, 100 * u, rtol=1e-12)
+            if "leave" in words:
+                sys.exit()
+        outer.solve(**swapping(outer, u), after_step=body)"""
+    folders.start(program, tmp_path, "leave")
+    assert "starts over" in folders.start(program, tmp_path).stderr
+
+
+# Takes the route, the forward runs' compress, and the seed of each shot.
+STAGES = """
+    for shot, seed in enumerate(words[2:]):
+        with sbx.exit_on_error(), open_run(f"forward{seed}", compress=words[1]) as run:
+            if words[0] == "file":
+                file = sbx.Stream(run, "last")
+                store = lambda n: file.append_field(n, u, *where)
+            else:
+                store = lambda n: run.keep("last", u, *where)
+            run.output_steps(at=[100])
+            run.solve(**swapping(run, u, int(seed)), after_step=store)
+            if words[0] == "memory":
+                run.recall("last", u, *where)
+        with sbx.exit_on_error(), open_run(f"backward{shot}", 10, compress="off") as run:
+            run.solve(**swapping(run, v), after_step=lambda n: run.keep("image", u * v, *where))
+            run.recall("image", image, *where)
+            assert shot == 0 or run.statistics().steps_given_up == 0"""
+
+
+@pytest.mark.parametrize("route", ["file", "memory"])
+def test_a_later_stage_follows_what_it_may_have_read(route: str, tmp_path: Path) -> None:
+    last = told(STAGES, tmp_path / "job", f"{route} always 1")
+    for words in f"{route} off 1", f"{route} off 2":
+        right = told(STAGES, tmp_path / words, words)
+        assert right != last
+        assert (last := told(STAGES, tmp_path / "job", words)) == right
+
+
+def test_a_later_shot_does_not(tmp_path: Path) -> None:
+    assert told(STAGES, tmp_path, "file off 1 2") == told(STAGES, tmp_path, "file off 3 2")
+
+
+def test_a_new_folder_repeats_what_an_older_release_has_finished(tmp_path: Path) -> None:
+    old = ROOT / "tests/release/v04"
+    shutil.unpack_archive(old / "threshold.tar.xz", tmp_path)
+    stores = [{"SBX_STORE": str(tmp_path / f"threshold/store-m{machine}")} for machine in (1, 0)]
+    for store in stores:  # As a launcher's, it names the folder whose it is.
+        Path(store["SBX_STORE"], "tenants").write_text(">.\0runs/threshold-0\0;\n")
+    result = mpirun([PYTHON, old / "threshold.py", tmp_path / "new", "4", "after"], (1, 1), 0,
+                    *stores)
+    assert "an older sbx has finished it" in result.stderr
+    assert result.stdout.split() == ["4", "10"]

@@ -8,6 +8,7 @@
 
 #include "membrane.hpp"
 #include "oscillators.hpp"
+#include "pond.hpp"
 
 namespace sbx::test {
 namespace {
@@ -84,6 +85,25 @@ TEST(Verdict, TakesATwinInPlaceOfALongCoda) {
   EXPECT_EQ(verdict.tier, Tier::twin);
   // The amplitude would fall to half of 1e-3 only after 1,263 steps.
   EXPECT_LT(verdict.extra_steps, 1263);
+}
+
+// One standing wave gains e^10 in energy. The real field has none of it, and in some phases the
+// twin's kick has almost none.
+TEST(Verdict, FindsAGrowingModeThatItsKickHasAllButMissed) {
+  constexpr std::int64_t kShort = 300;
+  constexpr double kWavenumber = std::numbers::pi / 8;
+  for (int draw = 30; draw < 50; ++draw) {
+    Pond<double> pond(lossy_for(kShort), 16);
+    const auto mode = pond.sheet.fill([=](double x, double z) {
+      return std::sin(2 * kWavenumber * z) * std::cos(4 * kWavenumber * x + 0.05 * draw) / 8;
+    });
+    pond.u = pond.swell();
+    pond.solver.advance = [&](auto /*no sources*/) {
+      pond.v = 0.998 * pond.v + (0.002 + 10.0 / kShort) * total((mode * pond.v).sum()) * mode;
+      pond.swing();
+    };
+    EXPECT_THAT(pond.solve().why_exact, HasSubstr("errors gain energy")) << draw;
+  }
 }
 
 TEST(Verdict, FollowsATwinIfTheEnergyShowsNothing) {

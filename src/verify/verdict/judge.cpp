@@ -91,7 +91,8 @@ bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
         const auto saved = run.steps_of_audit + stored_.extra_steps;
         pulse::judging(step, saved + trial.steps_taken(), saved);
         // A twin is the longest tier.
-        return trial.is_save_due(run.steps * 5 / 4 - stored_.progress.age);
+        return trial.is_save_due(
+            std::max<std::int64_t>(run.steps * 5 / 4 - stored_.progress.age, 0));
       };
       outcome = try_tiers(trial, run, stored_.progress, pause);
       if (outcome == Outcome::paused) {

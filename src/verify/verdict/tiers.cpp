@@ -33,6 +33,10 @@ constexpr double kTwinRise = 0.02;
 /// A rise as the cube of the time quickens this much from one eighth to the next. One of
 /// `kLeastFolds` quickens by 2.7.
 constexpr double kSteadyPace = 1.25;
+/// A twin that bends upward goes on, for so many eighths past the run's steps at most.
+constexpr std::int64_t kMostEighths = 6;
+/// Rough energies can change its rate by this much from one eighth to the next.
+constexpr double kLeastBend = 3e-3;
 /// A test's round-off is spread evenly, but the run's is strongest where the field is loud.
 constexpr double kRoundOffMargin = 64;
 /// A twin or a kick has so much more, in order to serve later shots, whose energy may last longer.
@@ -56,6 +60,16 @@ double share_before_surges(const LossyRun& run) {
                      std::exp(std::log(surge.peak_before / run.peak) + kLeastFolds * spans_left));
   }
   return share;
+}
+
+/// Whether the twin's last three eighths may hide a mode that grows. A power of the age changes its
+/// rate by only an eighth.
+bool bends_upward(const TierProgress& twin, std::int64_t eighth) {
+  // One that has faded levels off at the noise of its own exchanges.
+  if (twin.second_after < kTwinNoise / 4 * static_cast<double>(eighth)) return false;
+  const double before = std::log(twin.first_after / twin.last_during);
+  const double now = std::log(twin.second_after / twin.first_after);
+  return now - before > std::max(std::abs(before) / 4, kLeastBend);
 }
 
 class Tiers {
@@ -97,6 +111,8 @@ class Tiers {
   [[nodiscard]] bool held_before(TwinResult Precedent::*test) const;
   /// Whether the energy of an error changes only by the reported losses.
   bool errors_balance();
+  /// Whether the twin has no rise that matters in its last three eighths, of so many readings each.
+  bool is_twin_calm(std::int64_t eighth);
   /// Of the kinds that the run has had.
   void load_errors(double round_off_share);
   /// Of the loud real state, in the real one's scale.
@@ -372,6 +388,19 @@ Outcome Tiers::coda() {
   return Outcome::fails;
 }
 
+bool Tiers::is_twin_calm(std::int64_t eighth) {
+  const TierProgress& progress = *progress_;
+  // A rise at a steady pace is in many modes, and so `during` has measured it.
+  const double pace = kSteadyPace * std::max(progress.first_after - progress.last_during, 0.0);
+  const double rise =
+      (progress.second_after - progress.first_after - pace) / static_cast<double>(eighth);
+  // Unless it is at a few nodes, whose share of this kick may have been small by chance.
+  const bool is_local = progress.first_after > progress.last_during &&
+                        progress.second_after > progress.first_after * (1 + kRoughShare) &&
+                        is_at_few_nodes(trial_->state(), *run_.findings);
+  return rise <= kTwinRise + run_.findings->spread && !is_local;
+}
+
 // The run's error is a sum of kicks of every age, so it is the booked one times the twin's mean. A
 // mode that grows may have had a small share of this kick by chance, which the extra steps make up.
 Outcome Tiers::twin() {
@@ -389,7 +418,15 @@ Outcome Tiers::twin() {
   const double step_noise = kTwinNoise / static_cast<double>(gap_ * (readings + 2 * eighth));
   Allotment noise(trial_->exchanger(), run_.costs);
   noise.allow(amplitude_ * std::sqrt(step_noise * progress.reference), Allotment::Shaped::no);
-  while (progress.age < gap_ * (readings + 2 * eighth)) {
+  const auto is_decided = [&] {
+    const auto past = progress.age - gap_ * readings;
+    if (past < 2 * gap_ * eighth || past % (gap_ * eighth) != 0) return false;
+    if (past >= kMostEighths * gap_ * eighth) return true;
+    // A wobble gets no further chances to fail it. A mode that grows does not calm down again.
+    if (!is_twin_calm(eighth)) return past == 2 * gap_ * eighth;
+    return !trial_->subject().comm->any(bends_upward(progress, eighth));
+  };
+  while (!is_decided()) {
     if (!reach_reading()) return Outcome::paused;
     const double level = std::abs(trial_->rough_energy(amplitude_)) / progress.reference;
     const auto reading = progress.age / gap_;
@@ -399,6 +436,10 @@ Outcome Tiers::twin() {
     progress.lowest = std::min(progress.lowest * aged * aged, level);
     if (reading <= readings)
       progress.during += kFewModesLuck * std::max(level - kWobble * progress.lowest, 0.0);
+    if (reading > readings + 2 * eighth && (reading - readings - 1) % eighth == 0) {
+      progress.last_during = progress.first_after;
+      progress.first_after = std::exchange(progress.second_after, 0);
+    }
     if (reading > readings - eighth && reading <= readings) progress.last_during += level;
     (reading <= readings            ? progress.during
      : reading <= readings + eighth ? progress.first_after
@@ -412,15 +453,7 @@ Outcome Tiers::twin() {
     }
     if (pause_()) return Outcome::paused;
   }
-  // A rise at a steady pace is in many modes, and so `during` has measured it.
-  const double pace = kSteadyPace * std::max(progress.first_after - progress.last_during, 0.0);
-  const double rise =
-      (progress.second_after - progress.first_after - pace) / static_cast<double>(eighth);
-  // Unless it is at a few nodes, whose share of this kick may have been small by chance.
-  const bool is_local = progress.first_after > progress.last_during &&
-                        progress.second_after > progress.first_after * (1 + kRoughShare) &&
-                        is_at_few_nodes(trial_->state(), *run_.findings);
-  const bool holds = rise <= kTwinRise + run_.findings->spread && !is_local;
+  const bool holds = is_twin_calm(eighth);
   result.holds = holds && result.age == progress.age;
   return holds ? Outcome::holds : Outcome::fails;
 }

@@ -41,6 +41,7 @@ In a lossy run a jump of the energy only brings the check forward. The doubts, t
 - Without `malloc_trim`, the state's copy did not use the holes that the sum had left. The peak was 157 MB in the table's run by `transposes`, or 1.49 times raw.
 - A wavelet rises by many orders in 24 steps. Where a look cut the sum short, the round-off of the sources that were taken ahead was over the whole field, and sound solvers of four test programs were accused. That round-off is now in the limit.
 - An unstable solver's replay ended 43 tolerances away, with a sum just over its limit. That passed for damage, until the table's last row took it.
+- A model that tested this design (sums) found `shallow_shot_taken_for_damaged_memory`: 3 of its 62 sound shots ended with 70. A sum began at the loudest step, and the budget then fell with the source's own energy, to under the first state's coding error. That error is now in the limit (`StepSum.AShotThatFadesAtOnceIsNoDamage`).
 
 ## What it costs
 
@@ -55,7 +56,7 @@ In 12,288 steps with no save the disks got 25 raw states, as with 0.5. A stop un
 
 ## What it cannot see
 
-- Flips in an array with no energy, or of under half a tolerance or so.
+- Flips of under half a tolerance or so, and what an array with no energy does only after 32 steps.
 - A `validated` `step(n)`, whose steps no sweep has sorted into kinds.
 - A step that is edited exactly between two sums, and put back between two others.
 - In an exact run, any jump after one that has come twice. That solver has no balance to hold it to, and sbx adds no error there.

@@ -36,6 +36,25 @@ TEST(LimitError, HoldsForTheRoundOffThatFaintFirstStepsLeadTo) {
   EXPECT_LE(shoot(lossy_for(kSteps), cap)->error_against(*exact), 1e-7);
 }
 
+TEST(LimitError, OfZeroStartsOverUnlessTheStoredStepsHadItToo) {
+  for (const bool had_it : {false, true}) {
+    const Folder folder;
+    {
+      Pond<double> first(lossy_for(100, &folder));
+      first.u = first.swell();
+      first.solver.after_step = [&](std::int64_t done) {
+        if (had_it && done == 80) first.run.limit_error(0);
+      };
+      EXPECT_GT(first.solve().error_estimate, 0);
+    }
+    Pond<double> again(lossy_for(100, &folder));
+    again.u = again.swell();
+    again.solver.after_step = [](std::int64_t) {};
+    again.solver.before_steps = [&](std::int64_t) { again.run.limit_error(0); };
+    EXPECT_EQ(again.solve().error_estimate > 0, had_it);
+  }
+}
+
 TEST(Budget, KeepsToTheRootOfTheStepsWhileShapingBegins) {
   Pond<double> lossy(lossy_for(50'000), 96);
   Pond<double> exact(exact_for(50'000), 96);

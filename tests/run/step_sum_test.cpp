@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <array>
 #include <cmath>
 #include <functional>
 #include <string>
@@ -81,6 +82,59 @@ TEST(StepSum, AFrictionThatTheSweepMissesMakesTheRunExact) {
   }
 }
 
+TEST(StepSum, AFrictionThatActsThroughAnArrayWithNoEnergyIsSeen) {
+  for (const double friction : {0.0, 0.004}) {
+    const auto add_drag = [=](Shot& shot, Shot::Values& drag) {
+      drag.resize(shot.v.size());
+      shot.protect("drag", drag);
+      shot.more = [=, &shot, &drag](std::int64_t n) {
+        shot.v -= drag;
+        for (std::size_t i = 0; i < drag.size(); ++i) {
+          const bool slides = n >= 100 && std::abs(shot.v[i]) > 0.01;
+          drag[i] += 0.002 * shot.v[i] + (slides ? std::copysign(friction, shot.v[i]) : 0);
+        }
+        drag /= 2;
+      };
+    };
+    std::array<Shot::Values, 2> drags;
+    Shot exact(exact_for(kSteps), 0);
+    add_drag(exact, drags[0]);
+    exact.solve();
+    Shot lossy(lossy_for(kSteps), 0);
+    add_drag(lossy, drags[1]);
+    EXPECT_EQ(lossy.solve().why_exact.empty(), friction == 0);
+    EXPECT_LE(lossy.error_against(exact), friction == 0 ? 2e-3 : 0);
+  }
+}
+
+// Only a new process has the medium as it was, whatever has ended the pass.
+TEST(StepSum, AnUndeclaredEditLeavesTheSecondPassToTheNextStart) {
+  for (const double factor : {1.01, 0.99, 1.00001}) {
+    const auto add_edit = [=](Shot& shot) {
+      shot.u = shot.swell();
+      shot.solver.step = nullptr;
+      shot.solver.advance = [&shot](auto /*no sources*/) { shot.swing(); };
+      shot.solver.after_step = [=, &shot](std::int64_t done) {
+        if (done == 70) shot.c2 *= factor;
+      };
+    };
+    Shot exact(exact_for(kSteps), 0);
+    add_edit(exact);
+    exact.solve();
+    const Folder folder;
+    {
+      Shot first(lossy_for(kSteps, &folder), 0);
+      add_edit(first);
+      EXPECT_THAT([&] { first.solve(); },
+                  testing::Throws<Error>(testing::Property(&Error::exit, Exit::run_again)));
+    }
+    Shot again(lossy_for(kSteps, &folder), 0);
+    add_edit(again);
+    again.solve();
+    EXPECT_EQ(again.error_against(exact), 0) << factor;
+  }
+}
+
 // A static field rounds alike in each addition.
 TEST(StepSum, AStaticLoadInFloatIsNoDamage) {
   constexpr std::int64_t kLong = 6000;
@@ -113,6 +167,21 @@ TEST(StepSum, ASaveJustBeforeALoudSourceFindsNoDamage) {
     if (done == 149 || done == 150) shot.run.save_next();
   };
   const Statistics statistics = shot.solve();
+  EXPECT_EQ(statistics.why_exact, "");
+  EXPECT_EQ(statistics.steps_given_up, 0);
+}
+
+// The first state of a sum is compressed within the budget of its own step.
+TEST(StepSum, AShotThatFadesAtOnceIsNoDamage) {
+  Pond<double> pond(lossy_for(kSteps), 32);
+  const auto node = pond.sheet.fill([](double x, double z) { return x == 9 && z == 9 ? 1 : 0; });
+  pond.solver.sources = [](std::int64_t n) { return std::vector{ricker(n, 30, 3)}; };
+  pond.solver.advance = [&](auto amplitudes) {
+    pond.v = 0.9 * pond.v + amplitudes[0] * node;
+    pond.u *= 0.9;
+    pond.swing();
+  };
+  const Statistics statistics = pond.solve();
   EXPECT_EQ(statistics.why_exact, "");
   EXPECT_EQ(statistics.steps_given_up, 0);
 }

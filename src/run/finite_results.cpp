@@ -32,8 +32,8 @@ bool holds(std::span<T> values, const Test& test) {
 }
 
 template <class T>
-bool holds_nan(std::span<T> values) {
-  return holds(values, [](T value) { return std::isnan(value); });
+bool holds_nan_or_inf(std::span<T> values) {
+  return holds(values, [](T value) { return !std::isfinite(value); });
 }
 
 std::string how_to_allow_nan(const std::string& name) {
@@ -79,10 +79,8 @@ std::string FiniteResults::find_spoilt(State& arrays, bool heeds_markers) const 
     bool is_spoilt = false;
     const auto look = [&, is_marked = heeds_markers &&
                                       allows_nan(part.item)]<class T>(std::span<T> values) {
-      constexpr T kInfinity = std::numeric_limits<T>::infinity();
-      is_spoilt |= is_marked
-                       ? holds(values, [](T value) { return std::abs(value) == kInfinity; })
-                       : holds(values, [](T value) { return !(std::abs(value) < kInfinity); });
+      is_spoilt |= is_marked ? holds(values, [](T value) { return std::isinf(value); })
+                             : holds_nan_or_inf(values);
     };
     std::visit(
         [&](const auto& values) { for_each_inner(values, part.box.extent, part.halo, look); },
@@ -95,13 +93,13 @@ std::string FiniteResults::find_spoilt(State& arrays, bool heeds_markers) const 
 void FiniteResults::refuse_if(bool has_nan, const std::string& name) const {
   if (checkpoint::TestSteps::under_way() != nullptr || !comm_->any(has_nan && !allows_nan(name)))
     return;
-  throw Error(Exit::halted,
-              fmt::format("{} holds NaN, so it is not stored{}", name, how_to_allow_nan(name)));
+  throw Error(Exit::halted, fmt::format("{} holds NaN or Inf, so it is not stored{}", name,
+                                        how_to_allow_nan(name)));
 }
 
 template <class T>
 void FiniteResults::require_no_nan(const std::string& name, std::span<const T> values) const {
-  refuse_if(holds_nan(values), name);
+  refuse_if(holds_nan_or_inf(values), name);
 }
 
 template <class T>
@@ -111,7 +109,7 @@ void FiniteResults::require_no_nan(const Field<T>& field) const {
   if (field.halo == Halo{} ||
       std::ssize(field.values) == volume(field.halo.around(field.box.extent))) {
     for_each_inner(field.values, field.box.extent, field.halo,
-                   [&](auto values) { has_nan |= holds_nan(values); });
+                   [&](auto values) { has_nan |= holds_nan_or_inf(values); });
   }
   refuse_if(has_nan, field.name);
 }
@@ -132,9 +130,16 @@ void FiniteResults::complain_at_exit(const std::string& complaint) const {
 
 }  // namespace run
 
-void Run::Impl::note_unfinished_end() {
+std::string Run::Impl::find_spoilt_result() const {
+  constexpr const char* kTraces = "traces";
   run::State arrays = state_and_images();
-  const std::string name = finite_.find_spoilt(arrays);
+  if (std::string name = finite_.find_spoilt(arrays); !name.empty()) return name;
+  return recorder_ == nullptr || finite_.allows_nan(kTraces) || recorder_->is_finite() ? ""
+                                                                                       : kTraces;
+}
+
+void Run::Impl::note_unfinished_end() {
+  const std::string name = find_spoilt_result();
   finite_.complain_at_exit(name.empty()
                                ? ""
                                : fmt::format("a run was never finished, and after its last step, "
@@ -143,7 +148,6 @@ void Run::Impl::note_unfinished_end() {
 }
 
 void Run::Impl::require_finite_result() {
-  constexpr const char* kTraces = "traces";
   if (!protects_) return;
   if (comm_.any(!finite_.find_spoilt(state_, false).empty())) {
     state_.require_no_stale_ghosts();
@@ -154,14 +158,7 @@ void Run::Impl::require_finite_result() {
                               "back to the last checkpoint"
                             : ""));
   }
-  run::State arrays = state_and_images();
-  std::string name =
-      arrays.size() > state_.size() ? comm_.first_of(finite_.find_spoilt(arrays)) : "";
-  if (recorder_ != nullptr) {
-    const bool has_nan =
-        std::ranges::any_of(recorder_->squares(), [](double sum) { return std::isnan(sum); });
-    if (comm_.any(has_nan && !finite_.allows_nan(kTraces))) name = kTraces;
-  }
+  const std::string name = comm_.first_of(find_spoilt_result());
   if (name.empty()) return;
   throw Error(Exit::halted, fmt::format("the result {}, of step {}, holds NaN or Inf{}", name,
                                         steps_done(), run::how_to_allow_nan(name)));

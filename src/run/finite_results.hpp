@@ -21,7 +21,8 @@ class FiniteResults {
   /// The name of the first of these arrays that holds Inf or an undeclared NaN on this rank, or
   /// nothing.
   [[nodiscard]] std::string find_spoilt(State& arrays, bool heeds_markers = true) const;
-  /// Throws `Exit::halted` if this kept array or frame holds an undeclared NaN. Collective.
+  /// Throws `Exit::halted` if this kept array or frame holds NaN or Inf, and has no marker.
+  /// Collective.
   template <class T>
   void require_no_nan(const std::string& name, std::span<const T> values) const;
   template <class T>

@@ -14,7 +14,8 @@ PROGRAM = """if True:
     where = (comm.size, 8, 8), ((comm.rank, 0, 0), u.shape)
 
     def term(name, n):
-        return np.nan if name in words and n == 20 and comm.rank == 1 else 1
+        bad = np.inf if "inf" in words else np.nan
+        return bad if name in words and n == 20 and comm.rank == 1 else 1
 
     def output(n):
         image[0, 7, 7] += term("image", n)
@@ -44,12 +45,30 @@ def start(out: Path, *words: str, code: int = 0) -> str:
 @pytest.mark.parametrize("name", ["image", "traces", "frames", "kept"])
 def test_a_result_may_hold_nan_only_as_a_declared_marker(name: str, tmp_path: Path) -> None:
     assert f'allow_nan("{name}")' in start(tmp_path / "plain", name, code=70)
+    assert "NaN or Inf" in start(tmp_path / "inf", "inf", name, code=70)
     start(tmp_path / "marked", "declared", name)
 
 
-@pytest.mark.parametrize("name", ["u", "image"])
+@pytest.mark.parametrize("name", ["u", "image", "traces"])
 def test_a_loop_that_ends_with_nan_fails_with_no_finish(name: str, tmp_path: Path) -> None:
     assert f"{name} held NaN" in start(tmp_path, "unfinished", name, code=70)
+
+
+def test_a_counted_loop_that_ends_with_nan_fails_with_no_finish() -> None:
+    program = """if True:
+    import numpy as np, sbx
+    from mpi4py import MPI
+    u, image = np.ones((2, 1, 8, 8))
+    where = u.shape, ((0, 0, 0), u.shape)
+    with sbx.exit_on_error(), sbx.Run(MPI.COMM_WORLD, steps=100) as run:
+        run.protect_field("u", u, *where)
+        run.protect_image("image", image, *where)
+        run.begin(advance=lambda _: np.negative(u, out=u), energy=lambda: float(np.sum(u * u)))
+        for _ in range(20):
+            run.step()
+            image += np.nan
+        run.end_here()"""
+    assert "image held NaN" in mpirun([PYTHON, "-c", program], [1], 70).stderr
 
 
 def test_a_marker_is_declared_for_one_result_alone(tmp_path: Path) -> None:

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "sbx/error.hpp"
+#include "store/earlier_results.hpp"
 #include "store/reassignment.hpp"
 #include "store/store_finder.hpp"
 
@@ -60,6 +61,7 @@ void find_stores(const Path& folder, const char* marker, std::set<Path>& visited
     const Path target = fs::is_symlink(inner, ignored) ? fs::canonical(inner, ignored) : inner;
     const bool leads_up = std::ranges::mismatch(target, real).in1 == target.end();
     if (name == "lost+found" || parse_folder_name(name) || leads_up) continue;
+    if (name == kEarlierFolder && found.contains(real)) continue;
     find_stores(inner, marker, visited, found);
   }
 }

@@ -162,3 +162,40 @@ def test_a_repair_finds_a_full_disk_though_the_run_has_an_archive(
     fill_disks(tmp_path, monkeypatch, tmp_path.glob(f"stores/*/checkpoints/*/{part}-rank0.piece"))
     start(COUNTER, tmp_path, "shot1", 20, -1, "checkpoint_archive=archive", machines=3)
     assert exported(tmp_path, "shot1").min() == 20
+
+
+@pytest.mark.parametrize("wipes_first", [False, True])
+def test_a_copy_leaves_its_original_an_archive(tmp_path: Path, wipes_first: bool) -> None:
+    def extend(folder: str, steps: int) -> str:
+        return start(COUNTER, tmp_path, folder, steps, -1, "checkpoint_archive=archive",
+                     "checkpoint_fingerprint=shot").stderr
+
+    extend("shot", 10)
+    shutil.copytree(tmp_path / "shot", tmp_path / "longer")
+    if wipes_first:
+        shutil.rmtree(tmp_path / "stores")
+    extend("longer", 40)
+    for folder, held, steps in ("shot", 10, 20), ("longer", 40, 40), ("shot", 20, 20):
+        shutil.rmtree(tmp_path / "stores")
+        assert f"checkpoint of step {held}" in extend(folder, steps)
+    assert exported(tmp_path, "archive", stores="archive").min() == 40
+
+
+def test_a_stop_archives_the_earlier_passes_result(tmp_path: Path) -> None:
+    program = """
+    u = np.zeros((16, 32, 32))
+    where = (32, 32, 32), ((16 * comm.rank, 0, 0), u.shape)
+    shape, began = np.random.default_rng(0).normal(size=u.shape), []
+    archive = dict(checkpoint_archive="archive") if "archive" in words else {}
+    with sbx.exit_on_error(), open_run("out", 60, compress=words[0], **archive) as run:
+        run.protect_field("u", u, *where, norm="energy", weights=np.ones(1))
+        run.solve(**count(u) | dict(advance=lambda a: np.add(u, a[0] * shape, out=u)),
+                  before_steps=began.append,
+                  after_step=lambda n: "stop" in words and os.kill(os.getpid(), signal.SIGUSR1))
+        assert began == [60] or not archive"""
+    # A rounded checkpoint makes the first pass lossy.
+    start(program, tmp_path, "always", "stop", code=75)
+    start(program, tmp_path, "always")
+    start(program, tmp_path, "off", "stop", "archive", code=75)
+    shutil.rmtree(tmp_path / "stores")
+    start(program, tmp_path, "always", "archive")

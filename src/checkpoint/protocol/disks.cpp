@@ -83,6 +83,7 @@ std::shared_ptr<Disks::Job> Disks::submit(Place place, Work work) {
   auto job = std::make_shared<Job>();
   job->work = std::move(work);
   job->incarnation = incarnation_;
+  if (place == Place::archive) job->inner = inner_archive_;
   if (place == Place::other) {
     job->inner = other_.place;
     job->incarnation = other_.owner == Incarnation{} ? std::nullopt : std::optional(other_.owner);

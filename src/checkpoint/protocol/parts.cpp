@@ -47,6 +47,19 @@ Task<std::set<SetId>> Parts::find_erased(const Manifest& manifest, const Lookup&
   co_return manifest.erased_inline_parts(has_no_files, logs);
 }
 
+Task<std::vector<PieceSet>> Parts::only_of(const Manifest& parent, const Manifest& child,
+                                           const Lookup& files) {
+  std::set<SetId> ids;
+  for (const auto& part : parent.parts()) ids.insert(part.set);
+  for (const auto& part : child.parts()) ids.erase(part.set);
+  std::vector<PieceSet> sets;
+  for (const SetId& id : ids) {
+    auto fetch = fetch_list(id, files.sources_of_list(id));
+    if (auto listed = co_await fetch) sets.push_back(std::move(listed->set));
+  }
+  co_return sets;
+}
+
 Task<bool> Parts::are_all_there(const Manifest& manifest, const Lookup& files) {
   const std::set<SetId> erased = co_await find_erased(manifest, files);
   const auto parts = manifest.parts();

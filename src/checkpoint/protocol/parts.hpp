@@ -22,6 +22,9 @@ class Parts {
   Task<> restore(Manifest& manifest, const Lookup& files);
   /// Whether every part has its list, and a file of each piece.
   Task<bool> are_all_there(const Manifest& manifest, const Lookup& files);
+  /// Those that `parent` lists and `child` does not, as far as their lists can be read.
+  Task<std::vector<PieceSet>> only_of(const Manifest& parent, const Manifest& child,
+                                      const Lookup& files);
 
   /// Those of the manifest's parts that are neither whole nor discarded.
   std::vector<SetId> missing_of(const Manifest& manifest) const;

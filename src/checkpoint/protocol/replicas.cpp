@@ -240,7 +240,8 @@ Task<> Replicas::replace_copies(std::vector<Held>& sets, std::vector<Need> needs
   }
   for (auto& list : lists) list.first->lists = co_await list.second;
 
-  for (const Need& need : needs) met_damage_ |= !need.damaged.empty();
+  if (std::ranges::any_of(needs, [](const Need& need) { return !need.damaged.empty(); }))
+    met_damage_ = has_lost_copy_ = true;
   const auto replaced = std::ranges::count_if(needs, [this](const Need& need) {
     return !cluster_->meets(need.quota, need.holders()) || !need.damaged.empty();
   });

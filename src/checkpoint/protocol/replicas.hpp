@@ -62,6 +62,9 @@ class Replicas {
   Task<> rest();
   /// Reads every copy of these sets now, and leaves what it finds to `mend`.
   Task<> reread(std::vector<SetId> ids);
+  /// Whether a copy has proved missing or damaged since the news was last taken.
+  bool has_news_of_loss() const { return has_lost_copy_; }
+  bool take_news_of_loss() { return std::exchange(has_lost_copy_, false); }
 
  private:
   struct Entry {
@@ -98,6 +101,7 @@ class Replicas {
   double added_cost_ = 0;
   double growth_ = 1;
   bool met_damage_ = false;
+  bool has_lost_copy_ = false;
   SetId scrubbed_;  ///< The last.
   bool resting_ = false;
   Task<> scrub_;

@@ -1,0 +1,35 @@
+// The part of `Coordinator` that looks after what is already stored.
+#include "checkpoint/protocol/coordinator.hpp"
+
+namespace sbx::checkpoint {
+
+Task<> Coordinator::require_own_folder() {
+  const request::Inspect inspect{cluster_.settings().has_out ? Place::out : Place::machine};
+  auto round = cluster_.calls().ask_all(std::vector(1, 0), inspect, cluster_.deadline_s());
+  const auto replies = co_await round;
+  throw_if_final(replies);
+  if (replies.front().value.owner > incarnation()) throw Error(Exit::fenced, kTakenOver);
+}
+
+Task<> Coordinator::mend_other_runs() {
+  if (!replicas_.take_news_of_loss()) co_return;
+  other_runs_.list_again();
+  while (other_runs_.has_unmaintained()) co_await other_runs_.maintain_next();
+}
+
+Task<> Coordinator::scrub_kept() {
+  std::vector<SetId> sets(kept_parts_.begin(), kept_parts_.end());
+  for (const KeptSet& set : kept_) sets.push_back(set.id);
+  auto work = replicas_.mend(sets);
+  co_await work;
+  if (replicas_.has_news_of_loss()) {
+    auto read = replicas_.reread(sets);
+    co_await read;
+    auto rest = replicas_.mend(sets);
+    co_await rest;
+  }
+  co_await mend_other_runs();
+  replicas_.scrub(std::move(sets));
+}
+
+}  // namespace sbx::checkpoint

@@ -315,11 +315,13 @@ struct Findings {
   std::int64_t end_of_sources = INT64_MAX;
   /// Only release 0.5 used this.
   std::optional<bool> reports_sources{};
+  /// Since version 14. In some `odd_steps` a use carries other data, so its noise cannot be shaped.
+  bool cargo_varies = false;
 
   /// What takes a look at every step to find.
   static auto of_all_steps(auto& s) {
     return std::tie(s.first_lossy_step, s.period, s.odd_steps, s.loudest_step, s.quiet_steps,
-                    s.linear_in_sources);
+                    s.linear_in_sources, s.cargo_varies);
   }
   /// What takes noise to find.
   static auto of_noise(auto& s) {

@@ -112,8 +112,8 @@ void NoiseChecks::measure_exchanges() {
   // and a twentieth for the second. It also spends some hundred steps' budget at once.
   const auto steps_a_use =
       trial_->subject().last_step / std::max<std::int64_t>(std::ssize(uses), 1);
-  const bool shapes =
-      trial_->subject().budget_steps >= 1000 && steps_a_use >= 120 && exchanger.compresses();
+  const bool shapes = trial_->subject().budget_steps >= 1000 && steps_a_use >= 120 &&
+                      exchanger.compresses() && !findings_->cargo_varies;
   findings_->bands = shapes ? (steps_a_use >= 240 ? 2 : 1) : 0;
   Pricer pricer(*trial_, *findings_, identity_->typical_step);
   for (const exchange::Use use : uses) {

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "verify/amplitudes.hpp"
+#include "verify/cargoes.hpp"
 #include "verify/deposits.hpp"
 #include "verify/identity.hpp"
 #include "verify/reading.hpp"
@@ -311,8 +312,8 @@ class StepAnalysis {
           [&](std::size_t array) { return checks_.matters(array); });
     };
     if (!findings_->varies) {
-      if (!is_odd && is_like(loud_answer_.value())) return identity_->typical_step;
-      if (filter_ && is_like(filter_->second)) return filter_->first;
+      if (!is_odd && is_like(loud_answer_.value())) return stand_in(identity_->typical_step, n);
+      if (filter_ && is_like(filter_->second)) return stand_in(filter_->first, n);
       if (n >= kStartUpSteps && !filter_ && checks_.only_filters(n)) {
         filter_.emplace(n, std::move(answer));
       } else if (n >= kStartUpSteps) {
@@ -324,6 +325,18 @@ class StepAnalysis {
     }
     answers_[n] = projection;
     return findings_->varies && !can_project(answers_.size()) ? std::nullopt : std::optional(n);
+  }
+
+  /// Returns `like`, whose answer step `n` has.
+  std::int64_t stand_in(std::int64_t like, std::int64_t n) {
+    if (!findings_->why_exact.empty() || !cargoes_.is_new(n, like)) return like;
+    findings_->cargo_varies = true;
+    findings_->odd_steps.push_back(n);
+    // Each takes some test steps for each use.
+    if (std::ssize(findings_->odd_steps) > std::max<std::int64_t>(32, last_step_ / 100))
+      give_reason(
+          "the steps send ever other data by one plan. Give each field a plan, and one unit");
+    return like;
   }
 
   void vary(const std::string& how) {
@@ -415,6 +428,7 @@ class StepAnalysis {
   bool linear_ = false;
   bool has_swept_ = false;
   LocalSteps local_;
+  Cargoes cargoes_{local_};
   Signature signature_;
   std::optional<Tiles> loud_answer_;
   std::optional<StateCopy> loud_result_;

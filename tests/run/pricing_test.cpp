@@ -29,6 +29,9 @@ struct Medium {
       1;  ///< Of the first field on its way through the FFT. A power of two changes no bit.
   /// Such a step first takes one more FFT, which changes no state.
   std::int64_t snapshot_every = 0;
+  /// From the first of these steps to before the second, that `unit` is 1.
+  std::array<std::int64_t, 2> unscaled{};
+  bool takes_turns = false;  ///< In odd steps, the second field goes first.
   double damping = 0;
   bool elliptic_node = false;  ///< One node has a singular C, and no damping.
   bool derivatives = false;    ///< Both symbols are Laplacians, by edge modes.
@@ -101,12 +104,13 @@ class Waves {
   }
 
   /// The first field goes through the operator in `unit`, and then the second in units of 1.
-  void find_forces(double unit) {
+  void find_forces(double unit, bool is_reversed = false) {
+    if (is_reversed) apply(1, state_[1]);
     auto scaled = state_[0];
     for (T& value : scaled) value *= static_cast<T>(unit);
     apply(0, scaled);
     for (T& value : force_[0]) value /= static_cast<T>(unit);
-    apply(1, state_[1]);
+    if (!is_reversed) apply(1, state_[1]);
   }
 
   void apply(std::size_t field, std::span<const T> values) {
@@ -117,7 +121,8 @@ class Waves {
 
   void step(std::int64_t n) {
     if (medium_.snapshot_every > 0 && n % medium_.snapshot_every == 0) apply(0, state_[0]);
-    find_forces(medium_.unit);
+    const bool is_scaled = n < medium_.unscaled[0] || n >= medium_.unscaled[1];
+    find_forces(is_scaled ? medium_.unit : 1, medium_.takes_turns && n % 2 == 1);
     auto& [p, q, dp, dq] = state_;
     for (std::size_t i = 0; i < p.size(); ++i) {
       const auto [a, b, c] = stiffness(i);
@@ -212,6 +217,11 @@ TEST(Pricing, PricesAnOrderAheadIfATestStepHasIt) {
     const Medium resumed{.unit = unit, .snapshot_every = 100};
     expect_lossy_and_right(outcome_of(resumed, resumed));
   }
+}
+
+TEST(Pricing, CoversStepsThatSendOtherDataByTheSameUses) {
+  expect_lossy_and_right(outcome_of({.unit = 32, .unscaled = {70, 140}}));
+  expect_lossy_and_right(outcome_of({.unit = 8, .takes_turns = true}));
 }
 
 TEST(Pricing, ChecksTheStoredPricesAtEachStart) {

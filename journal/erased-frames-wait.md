@@ -12,11 +12,16 @@
 The *reader* is the run whose loop the program is in at the read, or its leader. It keeps the forward run's session past that run's close.
 If a restart skips the forward run, the reader opens its store by itself, unless the reader's own folder has been moved or copied.
 
-| The reader | Deletes the frames |
+| The forward run | Its frames are deleted |
 | --- | --- |
-| Is exact | Once the checkpoint that it would fall back on is past the erasure, and its archive is too |
-| May be lossy | At its end, since a second pass lists and reads them again |
-| May be lossy, but solved and closed the forward run in its loop | As if exact, since a second pass takes that run again |
+| Was solved and closed in the reader's loop | Once the checkpoint that the reader would fall back on is past the erasure, and its archive is too. A second pass takes that run again |
+| Any other | At the end of the reader, and of any run in whose loop that is. A second pass lists and reads them again |
+
+At first an exact reader deleted all frames early. A model that tested this resumed one with compression, and its second pass had no frames (`reader_turned_lossy_loses_its_frames`).
+It found three more readers that were taken to have no second pass: `inner_reader_frees_frames_of_second_pass`, `reopened_forward_run_freed_too_soon` and `unsaved_reader_that_began_first_loses_frames`.
+
+It also found a wrong answer, `erased_frames_are_listed_again`. A resume listed the held frames, and a loop that takes the last of them read them twice.
+From the reader's first step on, they now cannot be read. They are no longer listed either, unless their run is opened after that step.
 
 **Cost.** A loop that solves one forward run in each step holds up to four wavefields, where it held one.
 

@@ -10,7 +10,7 @@
 
 namespace sbx::bindings {
 
-/// It holds one rank's share at most, so only a copy resumes on fewer ranks. A note never refuses a
+/// It holds one rank's share at most, so a sum resumes on no fewer ranks. A note never refuses a
 /// resume: it keeps its value if the store has none of its rank and size.
 struct Memory {
   std::string name;
@@ -18,7 +18,7 @@ struct Memory {
   int rank = 0;
   int ranks = 0;
   bool is_note = false;
-  bool is_copy = false;
+  bool fits_fewer_ranks = false;
 
   /// They refer to this object.
   [[nodiscard]] Bytes as_bytes() const;

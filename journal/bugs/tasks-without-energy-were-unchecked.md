@@ -10,4 +10,7 @@ It also found `tasks_without_energy_cannot_resume_late_ghosts` and `tasks_withou
 A trial of that refused `adaptive_step_without_energy_refused`, whose step reads a protected time step, and so answers otherwise at a resume.
 To test under the first `Bytes` would load them twice, which spoils a `load` that adds in part. So if such a loop's `Bytes` have changed and its step differs, it resumes as it did in 0.5: with a fingerprint, or under the launcher.
 
+A model that tested the fixes for 0.6 found that any sum then excused an edited model (`any_sum_hides_an_edited_model`). So once the step differs, sbx does try it under the first `Bytes`, and excuses it only if those change its answer.
+A step that reads `steps_done` is excused too, since 0.5 resumed it (`step_on_steps_done_cannot_resume`).
+
 **Test.** In `tests/run/tasks_test.cpp`, `StateThatIsNotProtectedIsRefused`, `AStoreThatIsPastTheLastStepIsRefused` and `TheOutputTaskMayEndBothPartners`. **Cost.** These loops now take test steps. A numbered step is swept, unless there is a `source_count`.

@@ -6,6 +6,13 @@
 #include "checkpoint/finished_frames.hpp"
 
 namespace sbx::checkpoint {
+namespace {
+
+bool is_due(const Erasure& one, std::int64_t step) {
+  return step == HeldErasures::kEnd || (one.is_remade && one.readers_step < step);
+}
+
+}  // namespace
 
 void HeldErasures::resume(std::vector<Erasure> stored) {
   erasures_ = std::move(stored);
@@ -44,19 +51,32 @@ void HeldErasures::leave_folder(const std::string& folder) {
 
 void HeldErasures::open_skipped_runs(std::int64_t step, const Open& open) {
   for (Erasure& one : erasures_) {
-    if (!one.address || one.readers_step >= step || !std::exchange(one.is_inherited, false) ||
+    if (!one.address || !one.is_inherited || !is_due(one, step) ||
+        std::exchange(one.is_sought, true) ||
         std::ranges::any_of(frames_, [&](const auto& frames) { return frames->owns(one); }))
       continue;
     if (const auto frames = open(one)) meet(frames);
   }
 }
 
-void HeldErasures::hand_to(HeldErasures& heir, std::int64_t step) {
-  for (Erasure& erasure : std::exchange(erasures_, {})) {
-    erasure.readers_step = step;
-    heir.erasures_.push_back(std::move(erasure));
+void HeldErasures::hand_to(HeldErasures& heir, std::int64_t step, bool all) {
+  const auto is_handed = [all](const Erasure& one) { return all || !one.is_of_inner_run; };
+  for (Erasure one : erasures_) {
+    one.readers_step = step;
+    one.is_remade = one.is_of_inner_run;
+    if (is_handed(one)) heir.erasures_.push_back(std::move(one));
   }
-  for (const auto& frames : std::exchange(frames_, {})) heir.meet(frames);
+  if (std::erase_if(erasures_, is_handed) == 0) return;
+  for (const auto& frames : frames_) heir.meet(frames);
+  heir.relists_.insert(heir.relists_.end(), relists_.begin(), relists_.end());
+}
+
+bool HeldErasures::has_inherited(const FinishedFrames& frames, const std::string& series,
+                                 std::int64_t step) const {
+  return std::ranges::any_of(erasures_, [&](const Erasure& one) {
+    return one.is_inherited && step >= one.first_step && step <= one.last_step &&
+           one.series == series && frames.owns(one);
+  });
 }
 
 void HeldErasures::undo() {
@@ -66,9 +86,7 @@ void HeldErasures::undo() {
 
 // An open run's entries stay, since a part may be emptied only by those of several starts.
 void HeldErasures::release(std::int64_t step, bool may_start_over) {
-  const auto is_past = [&](const Erasure& one) {
-    return one.readers_step < step && (one.is_of_inner_run || !may_start_over);
-  };
+  const auto is_past = [&](const Erasure& one) { return is_due(one, step); };
   const auto all = std::exchange(frames_, {});
   std::vector<const FinishedFrames*> in_use;
   for (const auto& frames : all) {

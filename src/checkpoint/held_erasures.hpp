@@ -34,19 +34,24 @@ struct Erasure {
   std::string series{};
   std::int64_t first_step = 0;
   std::int64_t last_step = 0;
-  std::int64_t readers_step = 0;        ///< When it came, over all passes.
-  bool is_of_inner_run = false;         ///< The reader's second pass would take that run again.
+  std::int64_t readers_step = 0;  ///< When it came, over all passes.
+  bool is_of_inner_run = false;   ///< That run was solved in another's loop.
+  bool is_remade = false;         ///< That is the holder's, whose second pass would take it again.
   std::optional<RunAddress> address{};  ///< If that run had a folder.
-  bool is_inherited = false;            ///< From an earlier start. It is not stored.
+  /// These two are not stored. It is from an earlier start, and that run has been looked for.
+  bool is_inherited = false;
+  bool is_sought = false;
   static auto fields(auto& s) {
     return std::tie(s.run, s.end_step, s.series, s.first_step, s.last_step, s.readers_step,
-                    s.is_of_inner_run, s.address);
+                    s.is_of_inner_run, s.is_remade, s.address);
   }
 };
 
 /// One for each run. Only `release` is collective, over the ranks of each finished run.
 class HeldErasures {
  public:
+  static constexpr std::int64_t kEnd = INT64_MAX;
+
   void resume(std::vector<Erasure> stored);
   /// For a save.
   const std::vector<Erasure>& seal();
@@ -58,7 +63,11 @@ class HeldErasures {
   /// A new run is about to claim the store of that folder.
   void leave_folder(const std::string& folder);
   /// The `heir` stands at `step`, and its checkpoints decide whether this run is taken again.
-  void hand_to(HeldErasures& heir, std::int64_t step);
+  /// Unless it gets `all`, it gets none of the runs that it would take again too.
+  void hand_to(HeldErasures& heir, std::int64_t step, bool all);
+  /// Whether the restored steps have erased that frame.
+  [[nodiscard]] bool has_inherited(const FinishedFrames& frames, const std::string& series,
+                                   std::int64_t step) const;
 
   /// Takes a call that lists erased frames again.
   void on_undo(std::function<void()> relist) { relists_.push_back(std::move(relist)); }
@@ -68,8 +77,9 @@ class HeldErasures {
   /// Meets the runs that this start has skipped, whose frames were erased before `step`.
   using Open = std::function<std::shared_ptr<FinishedFrames>(const Erasure&)>;
   void open_skipped_runs(std::int64_t step, const Open& open);
-  /// Deletes what was erased before `step`. If the run `may_start_over`, it does so only for inner
-  /// runs that have been closed.
+  /// Deletes all if `step` is `kEnd`. Otherwise it deletes what was erased before that, of the runs
+  /// that a second pass would take again. If one `may_start_over` in this start, they must be
+  /// closed.
   void release(std::int64_t step, bool may_start_over);
 
  private:

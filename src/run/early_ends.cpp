@@ -22,6 +22,7 @@ void Run::Impl::end_body(Ending ending) {
   const std::int64_t taken = first.steps_done() + (first.body_.is_in_step() ? 1 : 0);
   if (&first != this && (first.is_at_end() || taken >= first.last_step_))
     end.leaders_last_step = first.last_step_;
+  if (&first != this) end.leaders_steps = taken;
   body_.end(end);
 }
 
@@ -34,11 +35,16 @@ void Run::Impl::take_up_end(const run::EarlyEnd& stored) {
     Impl& first = of(*turn);
     // A record before version 14 does not tell whether the leader was at its end.
     const auto& then = stored.leaders_last_step;
-    const bool is_outlived = then ? first.last_step_ > *then : first.resumed_.is_extended;
-    if (!is_outlived || !open_.cut().link_to(turn->run()).has_alternated) continue;
+    // The leader's own `end_here` may have come after this run's.
+    const bool is_last = stored.leaders_steps == first.steps_done();
+    const bool is_extended =
+        (then && first.last_step_ > *then) || ((!then || is_last) && first.resumed_.is_extended);
+    if (!(is_extended || (is_last && first.resumed_.was_paused)) ||
+        !open_.cut().link_to(turn->run()).has_alternated)
+      continue;
     first.former_.outlived.add(open_.run());
     // A loop that tests for the leader's end calls `end_here` just as one does that is done.
-    if (!stored.is_from_output && is_held_) body_.doubt_end();
+    if (is_extended && !stored.is_from_output && is_held_) body_.doubt_end();
   }
 }
 
@@ -54,7 +60,7 @@ void Run::Impl::require_meant_end() {
 void Run::Impl::require_explained_end() {
   if (!stores_ || is_at_end() || former_.outlived.agree(comm_).empty()) return;
   throw Error(Exit::bad_input,
-              fmt::format("{} has taken only {} of its {} steps. It was extended past a partner "
+              fmt::format("{} has taken only {} of its {} steps. It has gone on past a partner "
                           "that end_here had ended for good. If that one should have gone on, give "
                           "its end_here for_now, and start all of them over with new folders. If "
                           "no step is missing, call end_here on this run before finish",

@@ -1,7 +1,6 @@
 #include "run/finite_results.hpp"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -9,10 +8,9 @@
 #include <cstdio>
 #include <cstdlib>
 #include <limits>
-#include <map>
-#include <mutex>
 
 #include "checkpoint/test_steps.hpp"
+#include "run/exit_complaints.hpp"
 #include "run/impl.hpp"
 
 namespace sbx {
@@ -46,21 +44,6 @@ void for_each_inner(Array<T> values, const Index3& extent, const Halo& halo, con
   values.relocate();
   if (halo == Halo{}) return work(std::span<T>(values));
   checkpoint::for_each_inner_row(std::span<T>(values), extent, halo, work);
-}
-
-struct Complaints {
-  std::mutex mutex;
-  std::map<std::string, std::string> by_run;
-  pid_t process = 0;  ///< A forked child has none.
-};
-
-void fail_success(int status, void* context) {
-  const auto& complaints = *static_cast<const Complaints*>(context);
-  if (status != 0 || complaints.by_run.empty() || getpid() != complaints.process) return;
-  fmt::print(stderr, "sbx: {}\n", complaints.by_run.begin()->second);
-  std::fflush(nullptr);
-  note_exit(Exit::halted);
-  _exit(static_cast<int>(Exit::halted));
 }
 
 }  // namespace
@@ -120,12 +103,7 @@ template void FiniteResults::require_no_nan(const Field<float>&) const;
 template void FiniteResults::require_no_nan(const Field<double>&) const;
 
 void FiniteResults::complain_at_exit(const std::string& complaint) const {
-  static Complaints complaints;
-  const std::scoped_lock lock(complaints.mutex);
-  complaints.by_run.erase(run_);
-  if (complaint.empty()) return;
-  complaints.by_run[run_] = complaint;
-  if (std::exchange(complaints.process, getpid()) == 0) on_exit(fail_success, &complaints);
+  run::complain_at_exit(run_, Exit::halted, complaint);
 }
 
 }  // namespace run

@@ -14,6 +14,8 @@ class FiniteResults {
  public:
   FiniteResults(const comm::Communicator& comm, const std::filesystem::path& folder);
 
+  /// Its name in complaints.
+  [[nodiscard]] const std::string& run_name() const { return run_; }
   /// See `Run::allow_nan`.
   void allow_nan(std::string name) { marked_.insert(std::move(name)); }
   [[nodiscard]] bool allows_nan(const std::string& name) const { return marked_.contains(name); }

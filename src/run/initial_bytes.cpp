@@ -43,6 +43,12 @@ void InitialBytes::put_images_back() const {
   }
 }
 
+void InitialBytes::put_bytes_back() const {
+  for (const Entry& entry : entries_) {
+    if (!entry.item->image) put_back(entry);
+  }
+}
+
 void InitialBytes::put_back() {
   for (Entry& entry : entries_) {
     if (entry.item->checksum() != entry.digest) put_back(entry);

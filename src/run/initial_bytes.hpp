@@ -21,6 +21,8 @@ class InitialBytes {
   /// Loads them as they were. Not collective.
   void put_back();
   void put_images_back() const;
+  /// All but those.
+  void put_bytes_back() const;
   /// Before a first pass takes its first step, since the client may have added to them by then.
   void note_first_step();
   /// Before a later pass does, since the client may have put them back itself. Returns the name of

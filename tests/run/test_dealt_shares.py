@@ -49,6 +49,27 @@ def test_new_ranks_that_begin_with_other_bytes_need_a_declaration(tmp_path: Path
     assert "set it to own" in start(planes, tmp_path, 3, "share", code=64)
     assert start(planes, tmp_path, 3, "sum") == "75 111 0"
     assert start(planes, tmp_path, 3, "own") == "75 111 38"
+    assert start(planes, tmp_path, 1, "own") in ("75", "111")
+
+
+def test_equal_boxes_may_begin_with_a_term_that_depends_on_their_number(tmp_path: Path) -> None:
+    planes = """
+    total = np.full(1, len(u))
+    item = dict(save=total.tobytes, load=lambda saved: np.copyto(total, np.frombuffer(saved, int)))
+    body, result = lambda n: None, lambda: total[0]"""
+    assert start(planes, tmp_path, 2, "sum") == "6 6"
+    assert start(planes, tmp_path, 3, "sum") == "6 6 0"
+
+
+def test_a_list_of_zeros_is_not_empty(tmp_path: Path) -> None:
+    samples = """
+    log = bytearray(len(u))
+    def load(saved):
+        log[:] = saved if words[1] == "replace" else log + saved
+    item, body, result = dict(save=lambda: bytes(log), load=load), log.append, lambda: len(log)"""
+    assert start(samples, tmp_path, 2, "share", "replace") == "16 16"
+    assert "a clear" in start(samples, tmp_path, 3, "share", "replace", code=64)
+    assert "a clear" in start(samples, tmp_path, 2, "share", "extend", code=64)
 
 
 def test_new_ranks_keep_what_every_rank_begins_with(tmp_path: Path) -> None:
@@ -72,6 +93,7 @@ def test_one_rank_s_undeclared_list_is_not_taken_for_rank_0_s(tmp_path: Path) ->
 
 
 @pytest.mark.parametrize("first, load, body, size", [("[7]", "extend", "append", 11),
+                                                     ("{0}", "update", "swap", 10),
                                                      ("set(range(12))", "update", "remove", 2)])
 def test_a_load_that_keeps_what_a_list_began_with_needs_a_clear(
         first: str, load: str, body: str, size: int, tmp_path: Path) -> None:
@@ -81,7 +103,8 @@ def test_a_load_that_keeps_what_a_list_began_with_needs_a_clear(
     item = dict(save=lambda: pickle.dumps(sorted(picks)),
                 load=lambda saved: picks.{load}(pickle.loads(saved)),
                 clear=picks.clear if words[1:] else None)
-    body, result = picks.{body}, lambda: len(picks)"""
+    swap = lambda n: (picks.discard(0), picks.add(n))
+    body, result = getattr(picks, "{body}", swap), lambda: len(picks)"""
     assert start(picks, tmp_path, 1, "share") == str(size)
     assert "Give it a clear" in start(picks, tmp_path, 1, "share", code=64)
     assert start(picks, tmp_path, 1, "share", "clear") == str(size)

@@ -17,7 +17,9 @@ LOSSY = """
 # Windows of 40 steps. Prints the sum of the short runs' steps over all turns.
 WINDOWS = LOSSY + """
     steps, total = int(words[0]), np.zeros(u.shape)
-    with sbx.exit_on_error(), open_run("long", steps, compress=words[1]) as long:
+    leaders_end = words[-1].partition(":")[2]
+    last_step = int(words[2]) if leaders_end else steps
+    with sbx.exit_on_error(), open_run("long", last_step, compress=words[1]) as long:
         protect(long, u)
         long.protect_image("total", total, *where)
         first = long.begin(**count(u))
@@ -39,6 +41,8 @@ WINDOWS = LOSSY + """
                     body(short.steps_done())
                 short.end_here("for_now" if "for_now" in words else "for_good")
                 short.finish()
+        if leaders_end:
+            long.end_here(leaders_end)
         long.finish()
     if comm.rank == 0:
         print(int(total.max()))"""
@@ -68,6 +72,14 @@ def test_an_extended_leader_does_not_finish_short_of_its_end(tmp_path: Path) -> 
     for _ in range(2):
         result = folders.start(WINDOWS, tmp_path, 160, "off", "solve", code=64)
         assert "only 140 of its 160 steps" in result.stderr
+
+
+def test_the_leader_may_have_ended_early_too(tmp_path: Path) -> None:
+    for ending, last_step in ("for_good", 80), ("for_now", 160):
+        root = tmp_path / ending
+        root.mkdir()
+        folders.start(WINDOWS, root, 60, "off", last_step, f"leader:{ending}")
+        assert "end_here for_now" in folders.start(WINDOWS, root, 160, "off", code=64).stderr
 
 
 def test_a_window_whose_folder_was_removed_is_not_taken_twice(tmp_path: Path) -> None:

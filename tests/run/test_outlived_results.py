@@ -104,3 +104,18 @@ def test_a_new_folder_repeats_what_an_older_release_has_finished(tmp_path: Path)
                     *stores)
     assert "an older sbx has finished it" in result.stderr
     assert result.stdout.split() == ["4", "10"]
+
+
+def test_lossy_traces_are_no_result_without_an_audit(tmp_path: Path) -> None:
+    program = SWAP + """
+    with sbx.exit_on_error(), open_run(words[0], compress="always") as run:
+        traces = sbx.Traces([comm.rank], lambda: [u[0, 0, 0]])
+        run.begin(**swapping(run, u), traces=traces)
+        while True:
+            while run.step():
+                pass
+            run.traces()
+            if words[0] == "none" or run.audit():
+                break"""
+    assert "neither audited" in folders.start(program, tmp_path, "none", code=64).stderr
+    folders.start(program, tmp_path, "audit")

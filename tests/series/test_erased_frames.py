@@ -36,13 +36,14 @@ MIGRATION = PARTS + """
                 n = backward.steps_done()
                 if n == 0:
                     continue
+                assert frames.steps[-1] == 61 - n
                 image += frames.read(61 - n)
                 frames.erase(61 - n, 61 - n)
                 if n == int(words[1]):
                     sys.exit()
                 if n % 10 == 0:
                     backward.save_next()
-                if n == 15 and "stop" in words:
+                if n in (15, 35) and "stop" in words:
                     os.kill(os.getpid(), signal.SIGUSR1)
                 if n == 60 and "close" in words:
                     forward.close()
@@ -68,6 +69,54 @@ def test_a_second_pass_reads_them_again(tmp_path: Path) -> None:
     folders.start(MIGRATION, tmp_path, "always", -1, "stop", code=75)
     assert "starts over" in folders.start(MIGRATION, tmp_path, "always", -1, "faint").stderr
     assert parts(tmp_path) == 0
+
+
+def test_an_exact_reader_may_be_resumed_with_loss_and_start_over(tmp_path: Path) -> None:
+    folders.start(MIGRATION, tmp_path, "off", 39)
+    folders.start(MIGRATION, tmp_path, "always", -1, "stop", code=75)
+    assert "starts over" in folders.start(MIGRATION, tmp_path, "always", -1, "faint").stderr
+
+
+@pytest.mark.parametrize("habit", ["reopen", "inner", "unsaved"])
+def test_a_second_pass_has_the_frames_of_a_run_that_it_does_not_take_again(
+        habit: str, tmp_path: Path) -> None:
+    folders.start(PARTS + """
+    def use(step):
+        values = frames.read(step)
+        frames.erase(step, step + 6)
+        return values
+    with sbx.exit_on_error(), open_run("backward", 100, compress="always",
+                                       checkpoint_every_s=600 * ("unsaved" not in words)) as run:
+        v[...] = np.random.default_rng(comm.rank).normal(size=v.shape)
+        plan = run.plan_alltoallv(v.dtype, comm, [48, 48], [0, 48], [48, 48], [0, 48])
+        run.protect_field("v", v, *where)
+        run.protect_image("image", image, *where)
+        run.begin(advance=lambda _: plan.exchange(v.copy(), v), energy=count(v)["energy"])
+        forward, frames = solve_forward("forward", 35)
+        while run.step() or not run.audit(0):
+            n = run.steps_done()
+            if n % 20 == 9:
+                run.save_next()
+            if n % 20 != 10:
+                continue
+            if "reopen" in words:
+                forward.close()
+                forward, frames = solve_forward("forward", 35)
+            if "inner" in words:
+                w, part = np.zeros((2, *u.shape))
+                with open_run(f"inner{n}", 1) as inner:
+                    inner.protect_field("w", w, *where)
+                    inner.protect_image("part", part, *where)
+                    inner.solve(**count(w),
+                                after_step=lambda _: np.copyto(part, use(n // 20 * 7 + 1)))
+            else:
+                part = use(n // 20 * 7 + 1)
+            image += part
+            if "reopen" in words:
+                forward.close()
+        run.finish()
+        forward.close()
+        assert run.statistics().steps_given_up > 0 and (image == 75).all()""", tmp_path, habit)
 
 
 @pytest.mark.parametrize("habit", ["close", "remove"])

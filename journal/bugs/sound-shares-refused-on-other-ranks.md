@@ -1,0 +1,9 @@
+# Two sound shares were refused on other ranks
+
+A model that tested the fixes for 0.6 found `sum_on_equal_slabs_is_another_problem` and `own_generator_refused_on_fewer_ranks`.
+
+**Cause.** Bytes that began alike on all ranks were taken for parameters, which may not change with the ranks. And `own` shares had to be combined, which generators cannot be.
+
+**Fix.** A share with a `clear`, `sum` or `own` may begin otherwise on other ranks, given a fingerprint or the launcher. Each rank loads one `own` share.
+
+**Test.** In `tests/run/test_dealt_shares.py`, the tests of equal boxes and of a declaration. **Cost.** None.

@@ -92,16 +92,16 @@ def test_each_host_keeps_its_own_rack(tmp_path: Path) -> None:
     """As under MPICH, a rank gets the launcher's whole environment, and a host's own value counts
     only where that has none. The first rank is on the supervisor's host."""
     login = ('n=$OMPI_COMM_WORLD_RANK; export SBX_MACHINE=m$n; '
-             '[ $n = 0 ] || export SBX_RACK=${SBX_RACK-r$((n % 2))}; exec "$@"')
+             '[ $n = 0 ] || export SBX_RACK=${SBX_RACK-r$((n / 2))}; exec "$@"')
     on_four = ["4" if word == "2" else word for word in MPIRUN]
     result = sbx("supervise", "--", *on_four, "sh", "-c", login, "sh", "sbx-wave",
                  Path(__file__).parents[1] / "release/run.toml", "--out", tmp_path,
-                 env={"SBX_RACK": "r0"})
+                 "--set", f"archive={tmp_path}/archive", env={"SBX_RACK": "r0"})
     assert result.returncode == 0 and "only the rack" not in result.stderr
     racks: dict[str, set[int]] = {}
     for machine in range(4):
         for piece in (tmp_path / f"store-m{machine}").rglob("*.piece"):
-            racks.setdefault(piece.name, set()).add(machine % 2)
+            racks.setdefault(piece.name, set()).add(machine // 2)
     assert racks and all(found == {0, 1} for found in racks.values())
 
 

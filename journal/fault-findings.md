@@ -290,3 +290,9 @@ Kept arrays make the steps wait for a save, but a few small frames do not. In a 
 
 A save needs the stepping thread, so the probe cannot hold that until the save ends. It now slows the exchanges more and more, from the 80th after the last save. The faults, limits, seed and workload are the same.
 With each death's syncs held for 2 s, the checker saw 3 saves after a death before, and 13 after. That did not bring the failure itself back.
+
+## A fault that never struck
+
+`disk_under_the_waiting_state/hung` failed once by FFTs with seed 11, since no call met its fault. Its record shows that the restart wrote no scratch file at all.
+The checks now keep their copies in the memory that compression will use later, and only the rest goes to the disk. The same seed passed at another time, so whether any does depends on the run.
+The test was wrong. It now leaves compression no memory, so that the fault must strike. The old workload stays as a second variant, which must keep every promise whether or not it strikes.

@@ -86,12 +86,13 @@ def in_the_sweep(trial: Trial, fault: str) -> None:
     trial.finish()
 
 
-@scenario(ailment=["full", "unreadable", "hung"])
-def disk_under_the_waiting_state(trial: Trial, ailment: str) -> None:
-    """The state that a restart has loaded waits on each machine's disk."""
+@scenario(ailment=["full", "unreadable", "hung"], memory=["none", "usual"])
+def disk_under_the_waiting_state(trial: Trial, ailment: str, memory: str) -> None:
+    """The state that a restart has loaded waits on each machine's disk, as far as it does not fit
+    in the memory that compression may use. With none of that, the fault must strike."""
     trial.enlarge()
     trial.compress = "always"
-    trial.launch(Nodes, 4, 4, spares=1)
+    trial.launch(Nodes, 4, 4, spares=1, memory_factor=1 if memory == "none" else 1.5)
     trial.running()
     trial.kill_all()
     trial.note(f"the state that waits on 2 finds its disk {ailment}")
@@ -100,6 +101,7 @@ def disk_under_the_waiting_state(trial: Trial, ailment: str) -> None:
     rule = trial.probe.set("disk", f"{call} {STASH}", errno=error)
     trial.start()
     trial.await_trap(trial.trap("saved", after=200), "a save after the restart")
-    trial.expect(trial.probe.was_hit(rule), "the state never waited on that disk")
+    trial.expect(trial.probe.was_hit(rule) or memory == "usual",
+                 "the state never waited on that disk")
     trial.probe.drop("disk")
     trial.finish()

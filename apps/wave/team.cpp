@@ -276,6 +276,10 @@ void Team::fail(const sbx::Error& error) const {
   std::fflush(nullptr);
   // No rank ends before the message is out. Exchanges may be in flight, so nothing is destroyed.
   MPI_Barrier(failures_);
+#ifdef MPICH_VERSION
+  // Its mpirun drops the ranks' own codes once it has passed a signal on.
+  sbx::end_job(error.exit());
+#endif
   MPI_Finalize();
   std::exit(code);  // NOLINT(concurrency-mt-unsafe): some MPIs leave their launcher at exit.
 }

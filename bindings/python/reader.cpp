@@ -27,7 +27,8 @@ py::list arrays(const Reader& reader) {
     const auto dtype =
         std::string(array.is_complex ? "c" : "f") + std::to_string(array.value_bytes);
     all.append(py::make_tuple(array.name, array.kind != StoredArray::Kind::field, array.grid, dtype,
-                              array.frames, array.stored_bytes));
+                              array.frames, array.stored_bytes,
+                              array.kind == StoredArray::Kind::series));
   }
   return all;
 }

@@ -210,8 +210,7 @@ void Items::arrange(const std::vector<Item>& order) {
   }
 }
 
-void Items::begin(std::int64_t restarts) {
-  restarts_ = restarts;
+void Items::begin() {
   for (const Any& item : items_)
     std::visit([this](const auto& any) { media_[any.name] = digest_of_medium(any); }, item);
 }
@@ -308,7 +307,7 @@ std::vector<double> Items::floors() const {
 // Each restart keeps the error of one checkpoint of the start before it, and those errors add up.
 // 1/2 + 1/6 + 1/12 + ... is under 1. Relative errors compound, so their logarithms are shared.
 double Items::share_of_bound(Norm norm, double bound) const {
-  const auto start = static_cast<double>(restarts_ + 1);
+  const auto start = static_cast<double>(shares_spent_ + 1);
   return (norm == Norm::absolute || bound < 0 ? bound : std::log1p(bound)) / (start * (start + 1));
 }
 

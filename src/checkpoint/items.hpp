@@ -49,8 +49,9 @@ class Items {
   void with_boxed_copies(const std::function<void()>& call);
   void scatter_boxed_copies() const;
 
-  /// Call it once the run is restored, after so many earlier starts.
-  void begin(std::int64_t restarts);
+  /// Call it once the run is restored.
+  void begin();
+  void set_shares_spent(std::int64_t shares) { shares_spent_ = shares; }
   /// Finds the arrays that have moved, and checks their sizes again.
   void relocate();
   /// The same, and it takes their values along. Loaded bytes may say which buffer is which.
@@ -113,7 +114,7 @@ class Items {
   using Boxes = std::map<std::string, Box>;
   std::shared_ptr<Boxes> inherited_boxes_ = std::make_shared<Boxes>();
   std::map<std::string, std::shared_ptr<BoxedCopy>> boxed_copies_;
-  std::int64_t restarts_ = 0;
+  std::int64_t shares_spent_ = 0;
   std::map<std::string, std::uint64_t> media_;  ///< Digests of each pair's `c2_dt2` at `begin`.
 };
 

@@ -57,7 +57,7 @@ int main(int argc, char** argv) {
   try {
     return sbx::cli::dispatch(argc, argv);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "sbx: {}\n", error.what());
+    std::fprintf(stderr, "sbx: %s\n", error.what());  // fmt would throw if the disk is full.
     const auto* ours = dynamic_cast<const sbx::Error*>(&error);
     return static_cast<int>(ours != nullptr ? ours->exit() : sbx::Exit::halted);
   }

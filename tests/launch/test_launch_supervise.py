@@ -105,6 +105,24 @@ def test_each_host_keeps_its_own_rack(tmp_path: Path) -> None:
     assert racks and all(found == {0, 1} for found in racks.values())
 
 
+@pytest.mark.parametrize("supply", ['"$@" < input', 'cat input | "$@"'])
+def test_each_start_gets_the_whole_input(tmp_path: Path, supply: str) -> None:
+    """The first start reads more than a pipe holds, but not all."""
+    text = "".join(f"{shot}\n" for shot in range(100_000))
+    (tmp_path / "input").write_text(text)
+    script = '[ $SBX_JOB_START = 2 ] || { head -c 200000 > /dev/null; exit 70; }; cat'
+    result = subprocess.run(
+        ["sh", "-c", supply, "sh", SBX, "supervise", "--without-libsbx", "--", "sh", "-c", script],
+        cwd=tmp_path, stdout=subprocess.PIPE, text=True, timeout=PATIENCE_S)
+    assert (result.returncode, len(result.stdout), result.stdout == text) == (0, len(text), True)
+
+
+def test_a_full_log_changes_no_outcome() -> None:
+    script = '[ $SBX_JOB_START = 2 ] || exit 70; exit 64'
+    with open("/dev/full", "w") as log:
+        assert subprocess.call([SBX, "supervise", "--", "sh", "-c", script], stderr=log) == 64
+
+
 def test_a_rank_on_another_host_can_say_that_it_works(tmp_path: Path) -> None:
     # A rank that has no pulse page is as one on another host.
     elsewhere = '[ "$OMPI_COMM_WORLD_RANK" = 0 ] || mkdir "$SBX_PULSE/$$"; exec "$@"'

@@ -1,12 +1,15 @@
 """A stop waits for every team, under the plain launcher of whichever MPI the build uses."""
+import os
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from tests.launch.nodes import wait_for
 from tests.launch.teams import PLAIN, STILL_WAITS, has_checkpoint, leave_unarchived, started
+from tests.support.mpirun import BUILD, MPI_ENVIRONMENT, MPIEXEC, ROOT
 
 
 @pytest.mark.parametrize(("words", "code"), [
@@ -82,3 +85,19 @@ def test_a_further_signal_ends_the_wait(tmp_path: Path, words: str, code: int) -
 def test_so_does_the_wall_time_limit(tmp_path: Path) -> None:
     with started(tmp_path, PLAIN, "joins archives waits limit") as job:
         assert job.end() == 70 and "Keep the machines' stores" in job.log()
+
+
+@pytest.mark.skipif("mpich" not in MPIEXEC, reason="it is about MPICH")
+@pytest.mark.parametrize("attempt", range(4))
+def test_a_stopped_wave_model_keeps_its_code(tmp_path: Path, attempt: int) -> None:
+    """MPICH's launcher mostly drops the ranks' codes once it has passed a signal on."""
+    keys = "steps=1000000 budget_steps=1000000 compress=off checkpoint_every_steps=50".split()
+    with subprocess.Popen([MPIEXEC, "-n", "2", BUILD / "bin/sbx-wave", "--out", tmp_path,
+                           ROOT / "tests/release/run.toml", *(f"--set={key}" for key in keys),
+                           "--set=checkpoint_copies=1"], env=os.environ | MPI_ENVIRONMENT) as job:
+        try:
+            wait_for(lambda: any("checkpoint_saved" in events.read_text()
+                                 for events in tmp_path.glob("store-*/events.jsonl")))
+        finally:
+            job.send_signal(signal.SIGUSR1)
+        assert job.wait() == 75

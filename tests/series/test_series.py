@@ -99,6 +99,14 @@ def test_a_stored_array_is_indexed_as_numpy_does(runs: Path, key: Any) -> None:
     assert np.array_equal(checkpoint["state_60_u"][key], state[0][key])
 
 
+@pytest.mark.parametrize("item", ["wave", "state_60_u"])
+def test_only_a_series_has_a_frame_of_a_step(runs: Path, tmp_path: Path, item: str) -> None:
+    with pytest.raises(TypeError, match="no series"):
+        sbx.open(runs / "series")[item].at(0)
+    assert "no series" in run([BUILD / "bin/sbx", "export", runs / "series", f"--item={item}",
+                               "--frame=0", f"--out={tmp_path}/u.npy"], 64).stderr
+
+
 def test_reading_needs_no_mpi_and_names_its_failures(runs: Path) -> None:
     code = "import sbx, sys; sbx.open(sys.argv[1])['u'][0]; print(open('/proc/self/maps').read())"
     assert "libmpi" not in run([PYTHON, "-c", code, runs / "series"]).stdout

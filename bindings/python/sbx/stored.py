@@ -19,8 +19,8 @@ class StoredArray:
     """
 
     def __init__(self, reader: Reader, name: str, has_frames: bool, grid: list[int],
-                 dtype: str, frames: list[int], stored_bytes: int) -> None:
-        self._reader, self._has_frames = reader, has_frames
+                 dtype: str, frames: list[int], stored_bytes: int, is_series: bool) -> None:
+        self._reader, self._has_frames, self._is_series = reader, has_frames, is_series
         self.name, self.steps, self.stored_bytes = name, frames, stored_bytes
         self.dtype = np.dtype(dtype)
         self.shape = (len(frames), *grid) if has_frames else tuple(grid)
@@ -38,7 +38,9 @@ class StoredArray:
         return np.asarray(self[...], dtype)
 
     def at(self, step: int) -> NDArray[Any]:
-        """The whole frame of a step."""
+        """The whole frame of a step of a series."""
+        if not self._is_series:
+            raise TypeError(f"{self.name} is no series, so it has no steps; index it with [...]")
         frame = np.empty(self.shape[-3:], self.dtype)
         self._reader.read(self.name, step, (0, 0, 0), frame)
         return frame

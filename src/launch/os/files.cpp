@@ -32,6 +32,11 @@ bool write_all(int descriptor, std::span<const std::byte> bytes) {
   return true;
 }
 
+void tell_user(std::string_view news) {
+  const std::string line = fmt::format("sbx: {}\n", news);
+  write_all(STDERR_FILENO, std::as_bytes(std::span(line)));
+}
+
 std::vector<std::filesystem::path> list_tree(const std::filesystem::path& folder) {
   std::vector<std::filesystem::path> paths;
   std::error_code error;

@@ -45,6 +45,9 @@ struct Pipe {
 /// Returns false if the descriptor did not take everything.
 bool write_all(int descriptor, std::span<const std::byte> bytes);
 
+/// Writes a line to standard error. A full disk there must not end the job, so it never throws.
+void tell_user(std::string_view news);
+
 /// Everything in and below a folder, as far as it can be read.
 std::vector<std::filesystem::path> list_tree(const std::filesystem::path& folder);
 

@@ -20,6 +20,8 @@ A doubt falls if another machine finds the run archived as far, under a later st
 
 It writes in the name of the run's last start, so a later start fences it, and it deletes nothing. It needs the run's mark, in the folder or the archive, or else it would bring back what the user has removed.
 
+With no `SBX_STORE`, nothing lists the runs. To search the neighbouring folders would cost every stop, and meet other jobs. So a run that finishes unarchived leaves links to its stores beside its folder. A run that was killed and then skipped leaves none.
+
 ## What failed
 
 A first version tested on each machine alone, wherever a 75 arose. A model that tested it found these.

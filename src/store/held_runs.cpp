@@ -32,7 +32,11 @@ std::optional<HeldRun> read_run(const Store& store) {
   const auto roster = saved.empty() ? std::nullopt : newest_roster(store);
   if (!roster) return std::nullopt;
   HeldRun run{store.root(), {}, *roster, roster->archived, store.is_occupied()};
-  if (!run.was_archived()) run.id = best_first({saved.begin(), saved.end()}).front();
+  const SetId best = best_first({saved.begin(), saved.end()}).front();
+  // To erase frames after the end replaces the manifest, and leaves the roster as it is.
+  if (!run.was_archived() ||
+      (best.step == run.id.step && best > run.id && std::ranges::count(saved, run.id) == 0))
+    run.id = best;
   std::istringstream folders(store.folders());
   for (std::string folder; std::getline(folders, folder);) run.folders.emplace_back(folder);
   return run;

@@ -54,6 +54,17 @@ def test_a_run_that_cannot_be_archived_is_given_up_as_the_message_says(tmp_path:
     start(SHOTS, tmp_path, "last", code=75)
 
 
+def test_a_stop_finds_a_skipped_shot_whose_stores_lie_in_its_folder(tmp_path: Path) -> None:
+    no_store = '    del os.environ["SBX_STORE"]'
+    start(no_store + COUNTER, tmp_path, "blocked", 10, -1)
+    (tmp_path / "archives").mkdir()
+    (tmp_path / "archives/blocked").touch()
+    start(no_store + COUNTER, tmp_path, "blocked", 20, -1, "checkpoint_archive=archives/blocked")
+    start(no_store + SHOTS, tmp_path, "last", code=70)
+    start(no_store + SHOTS, tmp_path, "mend", "last", code=75)
+    assert exported(tmp_path, "archives/blocked", stores="archives/blocked").min() == 20
+
+
 def test_a_stop_sees_the_shots_behind_a_link(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "first", 1, -1)
     for machine in 0, 1:

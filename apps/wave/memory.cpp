@@ -68,8 +68,9 @@ bool has_room_for_uneven_boxes(const Settings& settings, double share_here) {
          present_memory();
 }
 
-std::int64_t memory_allowance(const Settings& settings, const sbx::Decomposition& decomposition,
-                              std::span<const int> machine_of_rank, int rank) {
+std::optional<std::int64_t> memory_allowance(const Settings& settings,
+                                             const sbx::Decomposition& decomposition,
+                                             std::span<const int> machine_of_rank, int rank) {
   const double field_bytes = value_bytes(settings) * sbx::volume(decomposition.home(rank).extent);
   auto exact = settings.layout;
   if (exact.method == sbx::Method::edges) exact.method = sbx::Method::transposes;
@@ -81,6 +82,8 @@ std::int64_t memory_allowance(const Settings& settings, const sbx::Decomposition
   // The fixed parts are measured: MPI's buffers, a save's, and the codec's code and tables.
   const double uncompressed = array_bytes + 2 * field_bytes + 8e6;
   constexpr double kCodecBytes = 2.7e6;
+  // With no history at all: the checks' copies of the state, and their code and the codec's.
+  if ((settings.memory_factor - 1) * uncompressed < 2 * field_bytes + 3.8e6) return std::nullopt;
   // A lossy save holds a smaller piece, and has less of it in flight.
   const bool lossy_saves = settings.lossy() && settings.options.checkpoint.tolerance >= 1e-5;
   const double spared = lossy_saves ? 0.5 * field_bytes + 2e6 : 0;

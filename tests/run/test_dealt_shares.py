@@ -93,7 +93,7 @@ def test_one_rank_s_undeclared_list_is_not_taken_for_rank_0_s(tmp_path: Path) ->
 
 
 @pytest.mark.parametrize("first, load, body, size", [("[7]", "extend", "append", 11),
-                                                     ("{0}", "update", "swap", 10),
+                                                     ("{*range(20, 40)}", "update", "swap", 20),
                                                      ("set(range(12))", "update", "remove", 2)])
 def test_a_load_that_keeps_what_a_list_began_with_needs_a_clear(
         first: str, load: str, body: str, size: int, tmp_path: Path) -> None:
@@ -103,11 +103,25 @@ def test_a_load_that_keeps_what_a_list_began_with_needs_a_clear(
     item = dict(save=lambda: pickle.dumps(sorted(picks)),
                 load=lambda saved: picks.{load}(pickle.loads(saved)),
                 clear=picks.clear if words[1:] else None)
-    swap = lambda n: (picks.discard(0), picks.add(n))
+    swap = lambda n: picks.symmetric_difference_update({{n - 1, n + 9, n + 19, n + 29}})
     body, result = getattr(picks, "{body}", swap), lambda: len(picks)"""
     assert start(picks, tmp_path, 1, "share") == str(size)
     assert "Give it a clear" in start(picks, tmp_path, 1, "share", code=64)
     assert start(picks, tmp_path, 1, "share", "clear") == str(size)
+
+
+def test_a_longer_spelling_is_no_union(tmp_path: Path) -> None:
+    # A pickle names a string again if it is another object.
+    log = """
+    import pickle
+    log = dict(step=[], rows=[])
+    def load(saved):
+        for key, more in pickle.loads(saved).items():
+            log[key] += more
+    item = dict(save=lambda: pickle.dumps(log), load=load)
+    body, result = lambda n: log["rows"].append(dict(step=n)), lambda: len(log["rows"])"""
+    for _ in range(2):
+        assert start(log, tmp_path, 1, "share") == "10"
 
 
 def test_a_load_that_replaces_a_part_of_a_list_is_refused_on_fewer_ranks(tmp_path: Path) -> None:

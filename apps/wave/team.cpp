@@ -16,6 +16,7 @@
 
 #include "sbx/launcher.hpp"
 #include "sbx/run.hpp"
+#include "seal.hpp"
 
 namespace wave {
 namespace {
@@ -86,8 +87,7 @@ std::uint64_t checksum(std::span<const std::byte> bytes) {
 }
 
 void require_whole(std::span<const std::byte> bytes, std::uint64_t sent) {
-  if (checksum(bytes) == sent) return;
-  throw sbx::Error(sbx::Exit::halted, "a message was damaged on its way; check the network");
+  require_undamaged(checksum(bytes) == sent);
 }
 
 template <class Items>
@@ -132,18 +132,39 @@ bool Team::is_first_on_machine() const {
 double Team::sum(double value) const { return all_reduce(value, MPI_DOUBLE, MPI_SUM, comm_); }
 
 std::uint64_t Team::sum(std::uint64_t value) const {
-  return all_reduce(value, MPI_UINT64_T, MPI_SUM, comm_);
+  sum_each({&value, 1});
+  return value;
 }
 
 void Team::sum_each(std::span<std::uint64_t> values) const {
-  all_reduce_each(values, MPI_UINT64_T, MPI_SUM, comm_);
+  std::vector sealed(values.begin(), values.end());
+  sealed.push_back(linear_seal(values));
+  all_reduce_each(std::span(sealed), MPI_UINT64_T, MPI_SUM, comm_);
+  std::copy_n(sealed.begin(), values.size(), values.begin());
+  require_undamaged(linear_seal(values) == sealed.back());
 }
 
-double Team::max(double value) const { return all_reduce(value, MPI_DOUBLE, MPI_MAX, comm_); }
+double Team::max(double value) const {
+  std::array twice{value, value};
+  all_reduce_each<double>(twice, MPI_DOUBLE, MPI_MAX, comm_);
+  require_undamaged(twice[0] == twice[1]);
+  return twice[0];
+}
 
 void Team::sum_to_root(std::span<double> values) const {
-  MPI_Reduce(is_root() ? MPI_IN_PLACE : values.data(), is_root() ? values.data() : nullptr,
-             static_cast<int>(values.size()), MPI_DOUBLE, MPI_SUM, 0, comm_);
+  // Each goes twice. The two sums may be taken in different orders.
+  constexpr double kRoundOff = 1e-8;
+  std::vector twice(values.begin(), values.end());
+  twice.insert(twice.end(), values.begin(), values.end());
+  for (const double value : values) twice.push_back(std::abs(value));
+  MPI_Reduce(is_root() ? MPI_IN_PLACE : twice.data(), is_root() ? twice.data() : nullptr,
+             static_cast<int>(twice.size()), MPI_DOUBLE, MPI_SUM, 0, comm_);
+  for (std::size_t i = 0, n = values.size(); is_root() && i < n; ++i) {
+    values[i] = twice[i];
+    const double size = twice[2 * n + i];
+    require_undamaged(!std::isfinite(size) ||
+                      std::abs(twice[i] - twice[n + i]) <= kRoundOff * size);
+  }
 }
 
 std::string Team::broadcast(std::string text, int from) const {

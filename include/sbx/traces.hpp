@@ -10,6 +10,9 @@
 
 namespace sbx {
 
+struct TraceTable;
+struct TraceWindow;
+
 struct Traces {
   /// Those on this rank, by their numbers among all receivers, from 0. Each is on one rank, which
   /// may be another after a restart. There may be 2^24 in all.
@@ -18,6 +21,10 @@ struct Traces {
   /// also on errors: so it must be linear in those arrays, and record nothing. A rank with no
   /// receiver may leave it out.
   std::function<void(std::span<double> samples)> sample{};
+  /// For a program that adds known terms to its traces before it uses them: adds them to a table of
+  /// that window. sbx calls it on rank 0, and holds the error to the sums. It stores and gives the
+  /// traces without them.
+  std::function<void(TraceTable&, const TraceWindow&)> add_known_terms{};
 };
 
 /// Which traces `Run::traces` fetches. The same on every rank.

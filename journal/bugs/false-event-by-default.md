@@ -1,6 +1,6 @@
 # The default positions put a false event in traces, and the remedy kept the old gathers
 
-Scripts: `receiver_near_a_source`, a known issue of 0.5, and `survey_ignores_exact_positions` and `exact_positions_skip_old_gathers`, found by models that tested 0.5 (operator and surveys).
+Scripts: `receiver_near_a_source`, a known issue of 0.5, and `survey_ignores_exact_positions` and `exact_positions_skip_old_gathers`, found by models that tested 0.5 (operator and surveys). One that tested the fix (gathers) found `new_run_inherits_false_event_of_0_5`: a new folder took the positions of an old run whose steps it could not use.
 
 **How it showed.** With no tables, a receiver near a source or in line with one had an event at the time of the shot. A survey on grid points that then followed the log's advice skipped every shot, and kept traces that were 10.7% off.
 

@@ -1,6 +1,6 @@
 # A finished run gave none of the snapshots that it was then asked for
 
-Script: `snapshots_of_finished_shots_missing`, found by a model that tested 0.5 (surveys).
+Script: `snapshots_of_finished_shots_missing`, found by a model that tested 0.5 (surveys). One that tested the fix (gathers) found `snapshots_missing_after_bound_is_dropped`.
 
 **How it showed.** With `snapshot_every_steps` added, the command gave 0, only each shot's last snapshot, and no word of the others.
 

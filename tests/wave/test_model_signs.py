@@ -184,12 +184,14 @@ SETTLED: dict[str, tuple[Writer, str, Keys]] = {
     "pitch.h5": (h5({"vp": V}, pitch=10.0), "pitch", ANY_OTHERS),
     "pitch_beside.h5": (h5({"vp": V, "pas": [10.0] * 3}), "pas", ANY_OTHERS),
     "in_prose.h5": (h5({"vp": V, "@comment": "one value every 10 m"}), "comment", ANY_OTHERS),
+    "time_in_prose.h5": (h5({"vp": V}, description="in two-way time"), "two-way", ANY_OTHERS),
+    "step_in_prose.h5": (h5({"vp": V}, comment="grid step is 12.5"), "12.5", ANY_OTHERS),
+    "samples.h5": (h5({"vp": V}, samples=AT / 2), "samples", ANY_OTHERS),
     "domain.h5": (h5({"vp": V, "@domain": "time"}), "domain", ANY_OTHERS),
     "first_axis.h5": (h5({"vp": V.T}, first_axis="depth"), "first_axis", ZYX | ANY_OTHERS),
     "under_datum.nc": (described(V, AT, "distance below ground elevation"), "z runs", TOP),
     "cell_height.nc": (described(V, AT, "cell centres; cell height 20 m"), "z runs", TOP),
-    "high_datum.nc": (described(V, AT, "from the datum, 350 m above sea level"), "z runs",
-                      TOP | ANY_OTHERS),
+    "high_datum.nc": (described(V, AT, "from the datum, 350 m above sea level"), "z runs", TOP),
     "height_below.nc": (described(V, AT, "height below datum"), "z runs", TOP),
     "over_depth.nc": (described(UP, AT, "distance up from the greatest depth"), "z runs", BOTTOM),
     "late_unit.h5": (h5({"vp": V}, description=PROSE + "Values are in ft/s"), "description",
@@ -324,7 +326,8 @@ def test_the_keys_that_a_refusal_names_settle_it(tmp_path: Path, truth: bytes, n
     ("slowness", {}), ("velocity_model/rho", {}), ("density/values", {}),
     ("Band1", {"long_name": "Bulk density"}), ("vs", {"units": "m/s"}), ("traveltime", {}),
     ("v", {"long_name": "S-wave velocity"}), ("shear/velocity", {}), ("c44", {}), ("marmousi", {}),
-    ("model", {"long_name": "constant density model"}), ("vp", {"long_name": "1 / slowness"})])
+    ("model", {"long_name": "constant density model"}), ("vp", {"long_name": "1 / slowness"}),
+    ("velocity", {"phase": "S"})])
 def test_a_lone_array_must_be_named_unless_it_is_called_the_sound_speed(
         tmp_path: Path, truth: bytes, path: str, about: Keys) -> None:
     h5({path: V}, **about)(tmp_path / "rock.h5")

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 import segyio
 
-from tests.wave.solver import (Array, Keys, exact_outputs, refusal, small_shot, solve, start,
-                               summary, write_run)
+from tests.wave.solver import (Array, Keys, energies, exact_outputs, refusal, relative_error,
+                               small_shot, solve, start, summary, write_run)
 from tests.wave.test_wave_survey import RICKER, skipped, write_survey
 
 ONE_SHOT = "shot,x_m,y_m,z_m\n1,100,150,90\n"
@@ -128,8 +128,36 @@ def test_a_blank_shot_is_all_shots_unless_it_could_be_the_one_above(tmp_path: Pa
     assert "line 3: shot is blank" in refusal(start(run, tmp_path / "other", [1]))
 
 
-def test_a_finished_shot_is_taken_again_for_snapshots_that_it_lacks(tmp_path: Path) -> None:
+@pytest.mark.parametrize("first", [{}, {"snapshot_every_steps": 50, "snapshot_bound": 0}])
+def test_a_finished_shot_is_taken_again_for_snapshots_that_it_lacks(tmp_path: Path,
+                                                                    first: Keys) -> None:
     run = write_survey(tmp_path, ONE_SHOT, ON_NODES, checkpoint_every_s=600)
-    out = solve(run, solve(run, tmp_path / "out", [2]), [2], snapshot_every_steps=50)
+    out = solve(run, solve(run, tmp_path / "out", [2], **first), [2], snapshot_every_steps=50)
     film = solve(run, tmp_path / "film", [2], snapshot_every_steps=50)
     assert exact_outputs(out / "shot_0001") == exact_outputs(film / "shot_0001")
+
+
+def test_the_audit_goes_by_the_traces_as_they_are_written(tmp_path: Path) -> None:
+    """The record ends as the wave arrives, so the grid's own trace is mostly the false event."""
+    run = write_run(tmp_path, small_shot(
+        grid=[64, 24, 24], spacing_m=[10.0] * 3, dt_s=1e-3, steps=50, precision="float64",
+        model={"kind": "uniform", "speed_m_per_s": 1500}, boundary={"kind": "periodic"},
+        wavelet=RICKER | {"peak_hz": 15, "delay_s": 1.3 / 15}, positions="exact",
+        sources=[{"position_m": [123, 120, 120]}], receivers_m=[[190, 120, 120]]))
+    lossy, exact = (np.load(solve(run, tmp_path / mode, [1, 1], compress=mode) / "traces.npy")
+                    for mode in ("always", "off"))
+    assert relative_error(lossy, exact) < 2e-3
+
+
+@pytest.mark.parametrize("peak_hz", [32, 40])
+def test_energies_keep_the_tolerance_with_a_short_time_step(tmp_path: Path, peak_hz: int) -> None:
+    run = write_run(tmp_path, small_shot(
+        grid=[128, 1, 32], spacing_m=[10.0] * 3, dt_s=0.00003815, steps=1000, receivers_m=[],
+        boundary={"kind": "periodic"}, sources=[{"position_m": [0, 0, 0]}],
+        wavelet=RICKER | {"peak_hz": peak_hz, "delay_s": 1.3 / peak_hz}))
+    speeds = np.full((128, 1, 32), 340.0)
+    speeds[32, 0, 6] = 5900
+    np.save(tmp_path / "vp.npy", speeds)
+    lossy, exact = (energies(solve(run, tmp_path / mode, [1, 1], compress=mode) / "energy.csv")
+                    for mode in ("always", "off"))
+    assert (abs(lossy - exact) <= 1e-3 * np.maximum.accumulate(exact)).all()

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 #include <map>
 #include <regex>
 #include <set>
@@ -19,8 +20,9 @@ struct Sign {
   std::vector<double> numbers;
   std::string text{};
   std::optional<double> unit_m{};  ///< If the file says what its lengths are in.
-  bool is_applied = false;         ///< The packing of the array that it stands on.
+  bool is_applied = false;         ///< An array's packing, or a coordinate's name.
   bool is_excerpt = false;         ///< From another sign's text.
+  bool is_dataset = false;
 
   [[nodiscard]] std::string value() const {
     return text.empty() ? fmt::format("{}", fmt::join(numbers, ", ")) : text;
@@ -87,6 +89,7 @@ std::vector<Sign> signs_in(const FileModel& model, const Contents& contents,
         add_text(each.name(), {values.begin(), values.end()}, signs);
       } else {
         signs.push_back({each.name(), values, {}, metres_in(each.text("units"))});
+        signs.back().is_dataset = true;
       }
     }
     if (each.id != speeds.id && each.read && axis_named(each.name()) != 2) continue;
@@ -94,7 +97,8 @@ std::vector<Sign> signs_in(const FileModel& model, const Contents& contents,
     for (const auto& [name, numbers] : each.numbers) signs.push_back({name, numbers});
     for (const auto& [name, text] : each.texts) add_text(name, each.text(name), signs);
     for (Sign& sign : std::span(signs).subspan(first))
-      sign.is_applied = each.read && (sign.name == "scale_factor" || sign.name == "add_offset");
+      sign.is_applied = each.read && (sign.name == "scale_factor" || sign.name == "add_offset" ||
+                                      (each.id != speeds.id && sign.name == "long_name"));
   }
   // The survey and the run that made the file have steps, places and orders of their own.
   std::erase_if(signs, [](const Sign& sign) {
@@ -276,6 +280,16 @@ bool has_other_length(const std::string& text, const Problem& problem) {
                      });
 }
 
+/// Prose does so by a number or by an axis. A whole list of the axes is understood.
+bool may_describe_geometry(const std::string& text, std::size_t rank) {
+  std::istringstream words(words_of(text));
+  const auto axes =
+      std::count_if(std::istream_iterator<std::string>(words), {},
+                    [](const std::string& word) { return axis_named(word).has_value(); });
+  return text.find_first_of("0123456789") != std::string::npos ||
+         axes > std::ssize(axes_listed(text, rank));
+}
+
 /// Whether the rules above have held it against the run, or it can say nothing against that.
 bool is_understood(const Sign& sign, const Problem& problem, const Variable& speeds) {
   // Those of CF, ACDD and the libraries that write such files, and two that say when and which.
@@ -285,12 +299,16 @@ bool is_understood(const Sign& sign, const Problem& problem, const Variable& spe
       "description|institution|references?|license|keywords|id|project|acknowledge?ment|"
       "(creator|publisher|contributor|author|date)(_.*)?|(long|standard)_name|axis|coordinates|"
       "ancillary_variables|(valid|actual)_(min|max|range)|(.*_)?version";
-  // The most that bounds have. Longer lists are coordinates, or data.
+  // The most that bounds have. Longer datasets are coordinates, or data.
   constexpr std::size_t kMostNumbers = 6;
   const auto rank = speeds.shape.size();
-  if (sign.is_excerpt || sign.is_applied || sign.numbers.size() > kMostNumbers ||
+  if (sign.is_excerpt || sign.is_applied ||
+      (sign.numbers.size() > kMostNumbers && (sign.is_dataset || axis_named(sign.name))) ||
       is_a_step(sign, rank) || matches(sign.name, kMarks))
     return true;
+  if (matches(sign.name, "title|summary|comments?|description|long_name") &&
+      may_describe_geometry(sign.text, rank))
+    return false;
   if (matches(sign.name, kConventional)) return !has_other_length(sign.text, problem);
   if (sign.numbers.empty()) {
     return sign.text.empty() || sign.is_called(kDirection) ||

@@ -111,7 +111,7 @@ bool is_phrase(const std::string& text, const std::string& phrase) {
 }
 
 /// A plain "velocity" counts only if nothing about the array says more, as "shear" or "c44" would.
-bool is_sound_speed(const Variable& array) {
+bool is_sound_speed(const Variable& array, const Contents& contents) {
   const std::string speed = "[vc]|vel|velocit(y|ies)|(wave ?)?speeds?";
   const auto sound = fmt::format(
       R"([vc] ?p|(p|sound|acoustic|compressional)( wave)? ?({})|speed of sound( in \w+( \w+)?)?)",
@@ -126,9 +126,17 @@ bool is_sound_speed(const Variable& array) {
   const auto is_plain = [&](const std::string& text) {
     return is_phrase(text, "|model|" + either);
   };
+  const auto says_more = [&](const Variable& each) {
+    return (&each == &array || each.shape.empty()) &&
+           std::ranges::any_of(each.texts, [&](const auto& attribute) {
+             const auto& [name, text] = attribute;
+             return !matches(name, "units?|coordinates|positive|Conventions|_.*|MATLAB_.*") &&
+                    !is_plain(text);
+           });
+  };
   return is_explicit ||
          (is_phrase(array.name(), speed) && !matches(array.name(), R"(.*\d.*)") &&
-          is_plain(array.text("description")) &&
+          std::ranges::none_of(contents.variables, says_more) &&
           std::ranges::all_of(std::filesystem::path(array.path).parent_path(), is_plain));
 }
 
@@ -192,7 +200,7 @@ const Variable& choose_speeds(const FileModel& model, const Contents& contents) 
         model.path.string());
   }
   if (found.size() == 1 && model.dataset.empty()) {
-    if (is_sound_speed(*found.front())) return *found.front();
+    if (is_sound_speed(*found.front(), contents)) return *found.front();
     throw bad_input(
         R"({}: nothing says that its only array is the speed of sound; if it is, set model.dataset = "{}")",
         model.path.string(), found.front()->path);

@@ -37,6 +37,7 @@ sbx::Bytes History::checkpointed() {
                     {"command", settings_.job_inputs.command},
                     {"files", settings_.job_inputs.files},
                     {"snapshot_every_steps", settings_.snapshot_every_steps},
+                    {"as_series", settings_.snapshot_bound.has_value()},
                     {"stretches", stretches_},
                     {"snapshot_steps", snapshot_steps}});
   };
@@ -53,7 +54,8 @@ sbx::Bytes History::checkpointed() {
     saved.at("snapshot_steps").get_to(snapshot_steps);
     const auto every = settings_.snapshot_every_steps;
     had_other_snapshots =
-        saved.value("snapshot_every_steps", snapshot_steps.size() > 1 ? every : 0) != every;
+        saved.value("snapshot_every_steps", snapshot_steps.size() > 1 ? every : 0) != every ||
+        (!settings_.snapshot_bound && saved.value("as_series", false));
     series_ = saved.at("series");
     stretches_ = saved.value("stretches", decltype(stretches_)());
     // Steps of 0.3 have no number, but no others took just their times.

@@ -36,7 +36,7 @@ class History {
   void summarise(nlohmann::json& summary) const;
 
   std::vector<std::int64_t> snapshot_steps;
-  bool had_other_snapshots = false;  ///< The start that saved it had another interval for them.
+  bool had_other_snapshots = false;  ///< The start that saved it had another interval, or a series.
 
  private:
   const Stopwatch& since_start_;

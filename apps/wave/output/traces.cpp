@@ -61,7 +61,7 @@ class NpyTraces {
 template <class Writer>
 void write_file(const Team& team, sbx::Run& run, const OutputFolder* folder,
                 const Settings& settings, const std::string& name, const std::string& origin,
-                const std::optional<NearField>& near_field) {
+                const AddNearField& near_field) {
   if (has_receipt(team, folder, name, origin)) return;
   std::optional<Writer> writer;
   if (folder != nullptr) writer.emplace(folder->staged(name), settings.problem, settings.steps);
@@ -74,7 +74,7 @@ void write_file(const Team& team, sbx::Run& run, const OutputFolder* folder,
                                         : sbx::TraceWindow{first, count};
     auto batch = run.traces(window);
     if (!writer) return;
-    if (near_field) near_field->add_to(batch, window);
+    if (near_field) near_field(batch, window);
     writer->append(batch);
     run.still_working();
   });
@@ -88,7 +88,7 @@ void write_file(const Team& team, sbx::Run& run, const OutputFolder* folder,
 template <class T>
 void write_traces(const Team& team, sbx::Run& run, const OutputFolder* folder,
                   const Settings& settings, const std::string& origin,
-                  const std::optional<NearField>& near_field) {
+                  const AddNearField& near_field) {
   write_file<NpyTraces<T>>(team, run, folder, settings, "traces.npy", origin, near_field);
   write_file<SegyTraces>(team, run, folder, settings, "traces.sgy", origin, near_field);
 }
@@ -108,9 +108,9 @@ sbx::Bytes traces_of_version_1(sbx::Run& run) {
 }
 
 template void write_traces<float>(const Team&, sbx::Run&, const OutputFolder*, const Settings&,
-                                  const std::string&, const std::optional<NearField>&);
+                                  const std::string&, const AddNearField&);
 template void write_traces<double>(const Team&, sbx::Run&, const OutputFolder*, const Settings&,
-                                   const std::string&, const std::optional<NearField>&);
+                                   const std::string&, const AddNearField&);
 template sbx::Bytes traces_of_version_1<float>(sbx::Run&);
 template sbx::Bytes traces_of_version_1<double>(sbx::Run&);
 

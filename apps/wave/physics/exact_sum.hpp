@@ -30,7 +30,8 @@ class ExactSum {
 
   MPI_Comm comm_;
   MPI_Request request_ = MPI_REQUEST_NULL;
-  std::array<std::int64_t, kDigits + 1> digits_{};  ///< The last counts terms that are not finite.
+  /// After the digits come a count of the terms that are not finite, and a seal.
+  std::array<std::int64_t, kDigits + 2> digits_{};
 };
 
 }  // namespace wave

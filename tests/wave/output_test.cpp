@@ -103,7 +103,8 @@ TEST(NearField, GivesSignsOfLifeAsItAddsToALongGather) {
                         .between_nodes = true};
   const std::array speeds{1500.0};
   int signs = 0;
-  const NearField near_field(problem, speeds, speeds, [&] { ++signs; });
+  NearField near_field(problem, speeds, speeds, [&] { ++signs; });
+  EXPECT_FALSE(near_field.prepare_for(-1));
   sbx::TraceTable table;
   table.receivers = 1;
   table.samples.resize(table.steps = 10'000);

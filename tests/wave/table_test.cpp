@@ -65,6 +65,8 @@ TEST(Table, KeepsTheDecimalCommasOfALoneColumn) {
     EXPECT_EQ(first("amplitude\n1,25\n-3\n", decimal), 1.25);
     EXPECT_THROW(first("Amplitude, bar\n1,25\n-3\n", decimal), sbx::Error);
   }
+  EXPECT_THROW(first("amplitude\n1\n\n2\n", {}), sbx::Error);
+  EXPECT_THROW(first("amplitude\n\"\"\n2\n", {}), sbx::Error);
   EXPECT_EQ(first("amplitude,gun\n1,25\n", '.'), 1);
 }
 

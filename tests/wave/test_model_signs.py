@@ -196,7 +196,7 @@ SETTLED: dict[str, tuple[Writer, str, Keys]] = {
     "over_depth.nc": (described(UP, AT, "distance up from the greatest depth"), "z runs", BOTTOM),
     "late_unit.h5": (h5({"vp": V}, description=PROSE + "Values are in ft/s"), "description",
                      AS_STORED),
-    "late_step.h5": (h5({"vp": V}, description=PROSE + "dz = 10"), "dz", ANY_SPACING),
+    "late_step.h5": (h5({"vp": V}, description=PROSE + "dz = 10"), "dz", ANY_SPACING | ANY_OTHERS),
     "packed_beside.h5": (h5({"vp": V, "scale_factor": 2.0}), "scale_factor", AS_STORED),
     "packed_oddly.h5": (h5({"vp": V}, ScaleFactor=2.0), "ScaleFactor", AS_STORED),
     "offset.h5": (h5({"vp": V.astype("u2"), "@offset": 1000}), "offset", AS_STORED),
@@ -333,7 +333,7 @@ def test_a_lone_array_must_be_named_unless_it_is_called_the_sound_speed(
     h5({path: V}, **about)(tmp_path / "rock.h5")
     code, errors = run(tmp_path, {"file": "rock.h5"})
     assert code == BAD_INPUT and f'model.dataset = "/{path}"' in errors
-    assert traces(tmp_path, {"file": "rock.h5", "dataset": f"/{path}"}) == truth
+    assert traces(tmp_path, {"file": "rock.h5", "dataset": f"/{path}"} | ANY_OTHERS) == truth
 
 
 @pytest.mark.parametrize("name", LACKING)

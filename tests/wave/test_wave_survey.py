@@ -213,6 +213,8 @@ def test_a_change_of_permissions_leaves_shots_finished(tmp_path: Path) -> None:
     for path in out.glob("shot_*/*.*"):
         path.chmod(0o750)
     assert skipped(solve(run_file, out, [1])) == [True] * 3
+    # A copy opens its shots, and so gets branches of their stores.
+    assert skipped(solve(run_file, shutil.copytree(out, tmp_path / "copy"), [1])) == [False] * 3
 
 
 @pytest.mark.parametrize("shots, receivers, message", [

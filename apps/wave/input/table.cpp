@@ -38,6 +38,7 @@ std::string plain_text(std::string bytes, const std::filesystem::path& path) {
   if (bytes.find('\0') != std::string::npos)
     throw bad_input("{} is not a text file; save it as CSV in UTF-8", path.string());
   for (const auto& [from, to] : {std::pair{"\xef\xbb\xbf", ""},
+                                 {"\r\r\n", "\n"},
                                  {"\r\n", "\n"},
                                  {"\r", "\n"},
                                  {"\u00a0", " "},
@@ -186,6 +187,7 @@ void Table::take_rows(std::string_view text, const Cells& header) {
   // A separator within a number pushes a blank last cell beyond the header.
   std::size_t most_width = header_width_;
   std::int64_t widest_line = 0;
+  std::optional<std::int64_t> blank_line;
   auto least_width_of_blank_end = std::string::npos;
   for (const char* start = text.data(); !text.empty();
        line_ += std::count(std::exchange(start, text.data()), text.data(), '\n')) {
@@ -202,7 +204,11 @@ void Table::take_rows(std::string_view text, const Cells& header) {
     if (!cells) refuse_line(line_, "a quote is not closed at the end of its cell");
     text = rest;
     const auto width = drop_last_blanks(*cells);
+    if (cells->empty() && header.size() == 1 && (!lines_.empty() || *start == '"'))
+      blank_line = line_;
     if (cells->empty() || cells == header) continue;
+    // To skip it would move all later samples.
+    if (blank_line) refuse_line(*blank_line, fmt::format("{} is empty", columns_[0].name));
     if (cells->size() > header.size() || (separator_ == ' ' && cells->size() < header.size())) {
       refuse_line(line_, fmt::format("it has {} cells, but the header has {}", cells->size(),
                                      header.size()));

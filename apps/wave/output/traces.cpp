@@ -61,8 +61,11 @@ class NpyTraces {
 template <class Writer>
 void write_file(const Team& team, sbx::Run& run, const OutputFolder* folder,
                 const Settings& settings, const std::string& name, const std::string& origin,
-                const AddNearField& near_field) {
+                NearField* near_field) {
   if (has_receipt(team, folder, name, origin)) return;
+  constexpr double kBetweenStops_s = 2;
+  while (team.max(near_field == nullptr || near_field->prepare_for(kBetweenStops_s) ? 0 : 1) > 0)
+    run.heed_stop();
   std::optional<Writer> writer;
   if (folder != nullptr) writer.emplace(folder->staged(name), settings.problem, settings.steps);
   const auto receivers = std::ssize(settings.problem.receivers);
@@ -74,7 +77,7 @@ void write_file(const Team& team, sbx::Run& run, const OutputFolder* folder,
                                         : sbx::TraceWindow{first, count};
     auto batch = run.traces(window);
     if (!writer) return;
-    if (near_field) near_field(batch, window);
+    if (near_field != nullptr) near_field->add_to(batch, window);
     writer->append(batch);
     run.still_working();
   });
@@ -87,8 +90,7 @@ void write_file(const Team& team, sbx::Run& run, const OutputFolder* folder,
 
 template <class T>
 void write_traces(const Team& team, sbx::Run& run, const OutputFolder* folder,
-                  const Settings& settings, const std::string& origin,
-                  const AddNearField& near_field) {
+                  const Settings& settings, const std::string& origin, NearField* near_field) {
   write_file<NpyTraces<T>>(team, run, folder, settings, "traces.npy", origin, near_field);
   write_file<SegyTraces>(team, run, folder, settings, "traces.sgy", origin, near_field);
 }
@@ -108,9 +110,9 @@ sbx::Bytes traces_of_version_1(sbx::Run& run) {
 }
 
 template void write_traces<float>(const Team&, sbx::Run&, const OutputFolder*, const Settings&,
-                                  const std::string&, const AddNearField&);
+                                  const std::string&, NearField*);
 template void write_traces<double>(const Team&, sbx::Run&, const OutputFolder*, const Settings&,
-                                   const std::string&, const AddNearField&);
+                                   const std::string&, NearField*);
 template sbx::Bytes traces_of_version_1<float>(sbx::Run&);
 template sbx::Bytes traces_of_version_1<double>(sbx::Run&);
 

@@ -1,23 +1,20 @@
 #pragma once
 
-#include <functional>
 #include <string>
 
 #include "input/settings.hpp"
 #include "output/folder.hpp"
+#include "physics/near_field.hpp"
 #include "sbx/run.hpp"
 #include "team.hpp"
 
 namespace wave {
 
-using AddNearField = std::function<void(sbx::TraceTable&, const sbx::TraceWindow&)>;
-
 /// Writes traces.npy and traces.sgy, a few megabytes at a time, unless they are there from
 /// `origin`. Only the root has that, a `folder` and a `near_field`. Collective.
 template <class T>
 void write_traces(const Team& team, sbx::Run& run, const OutputFolder* folder,
-                  const Settings& settings, const std::string& origin,
-                  const AddNearField& near_field);
+                  const Settings& settings, const std::string& origin, NearField* near_field);
 
 /// The item in which version 1 of the items held the traces. It is only loaded, into `run`.
 template <class T>

@@ -6,6 +6,8 @@
 #include <numbers>
 #include <numeric>
 
+#include "stopwatch.hpp"
+
 namespace wave {
 namespace {
 
@@ -76,24 +78,34 @@ class WaveletTable {
 
 NearField::NearField(const Problem& problem, std::span<const double> source_speeds,
                      std::span<const double> receiver_speeds, std::function<void()> still_working)
-    : problem_(problem), still_working_(std::move(still_working)) {
-  NearFieldSeries series(problem);
-  for (auto speed = source_speeds.begin(); const Source& source : problem.sources) {
-    const double c = *speed++;
+    : problem_(problem),
+      source_speeds_(source_speeds.begin(), source_speeds.end()),
+      receiver_speeds_(receiver_speeds.begin(), receiver_speeds.end()),
+      still_working_(std::move(still_working)),
+      series_(problem) {}
+
+bool NearField::prepare_for(double seconds) {
+  const Problem& problem = problem_;
+  for (const Stopwatch watch; sources_done_ < problem.sources.size(); ++sources_done_) {
+    if (watch.seconds() > seconds) return false;
+    const Source& source = problem.sources[sources_done_];
+    const double c = source_speeds_[sources_done_];
     for (std::int64_t number = 0; number < std::ssize(problem.receivers); ++number) {
       if (number % kItemsBetweenSigns == 0) still_working_();
       const Point& receiver = problem.receivers[number];
-      if (!series.reaches(source.point, receiver)) continue;
-      const auto stride = stride_of(problem, c, receiver_speeds[number]);
+      if (!series_.reaches(source.point, receiver)) continue;
+      const auto stride = stride_of(problem, c, receiver_speeds_[number]);
       const auto terms = in_differences(
-          series.between(source, c, receiver, receiver_speeds[number]), stride * problem.dt_s);
+          series_.between(source, c, receiver, receiver_speeds_[number]), stride * problem.dt_s);
       auto& weights = weights_[{source.peak_hz, source.delay_s}][stride][number];
       for (std::int64_t n = 0; n < kTerms; ++n) weights[n] += source.amplitude / (c * c) * terms[n];
     }
   }
+  return true;
 }
 
-void NearField::add_to(sbx::TraceTable& table, const sbx::TraceWindow& window) const {
+void NearField::add_to(sbx::TraceTable& table, const sbx::TraceWindow& window) {
+  prepare_for(HUGE_VAL);
   // A row has the field after its step.
   const auto first_step = window.first_step + 1;
   for (const auto& [wavelet, strides] : weights_) {

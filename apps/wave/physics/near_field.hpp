@@ -21,15 +21,21 @@ class NearField {
   NearField(const Problem& problem, std::span<const double> source_speeds,
             std::span<const double> receiver_speeds, std::function<void()> still_working);
 
+  /// Weighs pairs of a source and a receiver for about so long, and returns whether all are done.
+  bool prepare_for(double seconds);
   /// `table` has the samples of `window`.
-  void add_to(sbx::TraceTable& table, const sbx::TraceWindow& window) const;
+  void add_to(sbx::TraceTable& table, const sbx::TraceWindow& window);
 
  private:
   using Terms = NearFieldSeries::Terms;
   using Receivers = std::map<std::int64_t, Terms>;
 
   const Problem& problem_;
+  std::vector<double> source_speeds_;
+  std::vector<double> receiver_speeds_;
   std::function<void()> still_working_;
+  NearFieldSeries series_;
+  std::size_t sources_done_ = 0;
   /// By a wavelet's `peak_hz` and `delay_s`, by stride and by receiver: the weights of its even
   /// differences. Those span a stride of steps, which bounds their gain.
   std::map<std::pair<double, double>, std::map<std::int64_t, Receivers>> weights_;

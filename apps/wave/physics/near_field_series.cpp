@@ -90,6 +90,12 @@ NearFieldSeries::Heat NearFieldSeries::exact_kernel(int axis, double cells) cons
   return heat;
 }
 
+const StencilRow& NearFieldSeries::weights_of(int axis, const Point& point) {
+  const auto [found, is_new] = axes_[axis].weights_by_shift.try_emplace(point.shift[axis]);
+  if (is_new) found->second = stencil_weights(problem_, point, axis);
+  return found->second;
+}
+
 const NearFieldSeries::Factors& NearFieldSeries::factors(int axis, const Point& source,
                                                          const Point& receiver) {
   constexpr std::size_t kMostKept = 1024;
@@ -102,24 +108,33 @@ const NearFieldSeries::Factors& NearFieldSeries::factors(int axis, const Point& 
   Factors& all = found->second;
   if (!is_new) return all;
 
-  const auto reads = taps(problem_, receiver, axis);
-  const auto from_node = [&](std::int64_t node, Heat Kernels::*kind) {
+  const auto& reads = weights_of(axis, receiver);
+  const auto& weights = weights_of(axis, source);
+  // From one node to a row of nodes around the receiver's.
+  const auto from_node = [&](std::int64_t node, std::span<const double> row, Heat Kernels::*kind) {
     Heat heat{};
-    for (const auto& [at, weight] : reads) {
-      add_scaled(heat, weight, kernels(axis, at - node).*kind);
-      if (problem_.is_odd(axis)) add_scaled(heat, -weight, kernels(axis, at + node).*kind);
+    for (auto at = receiver.node[axis] - std::ssize(row) / 2; const double weight : row) {
+      if (weight != 0) add_scaled(heat, weight, kernels(axis, at - node).*kind);
+      ++at;
     }
     return heat;
   };
-  all.exact = exact_kernel(axis, to - from);
-  if (problem_.is_odd(axis)) add_scaled(all.exact, -1, exact_kernel(axis, to + from));
-  const auto weights = stencil_weights(problem_, source, axis);
-  for (auto i = -kStencilRadius; Heat & heat : all.nodes) {
-    const double weight = weights[i + kStencilRadius];
-    const auto node = source.node[axis] + i++;
-    heat = from_node(node, &Kernels::plain);
-    add_scaled(all.stencil, weight, heat);
-    if (cancels_tails(problem_)) add_scaled(all.tail, weight, from_node(node, &Kernels::far));
+  // The source, and then its image beyond a free surface.
+  for (const int side : {1, -1}) {
+    if (side < 0 && !problem_.is_odd(axis)) break;
+    add_scaled(all.exact, side, exact_kernel(axis, to - side * from));
+    // Only the distance between two nodes counts, so the two stencils act as one.
+    std::array<double, 2 * kStencilWidth - 1> both{};
+    for (auto i = -kStencilRadius; i <= kStencilRadius; ++i) {
+      const double weight = weights[i + kStencilRadius];
+      for (std::int64_t j = 0; j < kStencilWidth; ++j)
+        both[j + kStencilRadius - side * i] += weight * reads[j];
+      if (!cancels_tails(problem_)) continue;
+      const auto node = side * (source.node[axis] + i);
+      add_scaled(all.nodes[i + kStencilRadius], side, from_node(node, reads, &Kernels::plain));
+      add_scaled(all.tail, side * weight, from_node(node, reads, &Kernels::far));
+    }
+    add_scaled(all.stencil, side, from_node(side * source.node[axis], both, &Kernels::plain));
   }
   return all;
 }

@@ -53,12 +53,14 @@ class NearFieldSeries {
   struct Axis {
     std::vector<Kernels> modes;
     std::unordered_map<std::int64_t, Kernels> by_distance;
+    std::unordered_map<double, StencilRow> weights_by_shift;
     double source_cells = NAN;
     std::map<double, Factors> by_receiver_cells;
   };
 
   const Kernels& kernels(int axis, std::int64_t distance);
   [[nodiscard]] Heat exact_kernel(int axis, double cells) const;
+  const StencilRow& weights_of(int axis, const Point& point);
   const Factors& factors(int axis, const Point& source, const Point& receiver);
   Heat from_tails(const Source& source, double speed, const std::array<const Factors*, 3>& along);
 

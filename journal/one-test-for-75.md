@@ -16,7 +16,7 @@ A doubt falls if another machine finds the run archived as far, under a later st
 | The roster says | The machine |
 | --- | --- |
 | The archive may lack a save | Reads its own pieces there, against their checksums. That finds the damage which a drain has met and could not mend |
-| All was archived | Checks names, and its own pieces' sizes. An archive with no sign of the run has been moved away |
+| All was archived | Checks names, and its own pieces' sizes. At a stop it also reads up to 1 GiB of them. An archive with no sign of the run has been moved away |
 
 It writes in the name of the run's last start, so a later start fences it, and it deletes nothing. It needs the run's mark, in the folder or the archive, or else it would bring back what the user has removed.
 
@@ -33,7 +33,7 @@ A first version tested on each machine alone, wherever a 75 arose. A model that 
 | `stop_75_over_archive_known_damaged` | Only names were compared | Checksums |
 | `stop_75_over_shots_behind_a_link` | No link was followed | Those that a start follows are |
 | `hung_disk_fails_the_stop` | Any silent store failed the stop | Only as many as there are copies can hide a run |
-| `abandoned_trial_fails_every_stop`, `steward_brings_back_removed_archive` | A removed run looked unarchived | A run is given up if it was once archived, and both its marks are gone |
+| `abandoned_trial_fails_every_stop`, `steward_brings_back_removed_archive` | A removed run looked unarchived | A killed run is given up if it was once archived, both its marks are gone, and the folders around them are there |
 | `dismissed_spare_stops_the_job` | A spare that waited for the job's code was drafted | It answers no roll call unless the job stops too |
 | `old_hung_archive_holds_next_job` | A thread that writes to a frozen disk cannot be killed | A helper process tries the disk first |
 

@@ -96,6 +96,27 @@ def test_a_folder_that_was_moved_does_not_give_its_run_up(tmp_path: Path) -> Non
     start(SHOTS, tmp_path, "mend", "last", code=70)
 
 
+def test_a_result_whose_places_are_both_gone_is_not_given_up(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "shot", 10, -1, "checkpoint_archive=shot/archive")
+    (tmp_path / "shot/archive").rename(tmp_path / "away")
+    (tmp_path / "shot/archive").touch()
+    start(COUNTER, tmp_path, "shot", 20, -1, "checkpoint_archive=shot/archive")
+    (tmp_path / "shot").rename(tmp_path / "moved")
+    start(SHOTS, tmp_path, "last", code=70)
+
+
+@pytest.mark.parametrize("fault", ["rot", "purge"])
+def test_a_stop_mends_a_finished_shots_archive(tmp_path: Path, fault: str) -> None:
+    start(SHOTS, tmp_path, "first")
+    for file in tmp_path.glob("archives/first/checkpoints/*/*"):
+        if fault == "rot" and file.suffix == ".piece":
+            file.write_bytes(file.read_bytes()[::-1])
+        if fault == "purge" and file.suffix != ".piece":
+            file.unlink()
+    start(SHOTS, tmp_path, "last", code=75)
+    assert exported(tmp_path, "archives/first", stores="archives/first").min() == 20
+
+
 def test_a_stop_reads_every_old_file_of_its_archive(tmp_path: Path) -> None:
     program = """
     with sbx.exit_on_error(), open_run("out", 10 ** 6, checkpoint_archive="archive",

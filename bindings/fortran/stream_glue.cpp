@@ -21,6 +21,10 @@ class Packed {
     const auto* first = static_cast<const std::byte*>(array->base_addr);
     std::span axes(&array->dim[0], array->rank);
     std::int64_t dense_bytes = data_.value_bytes = static_cast<std::int64_t>(array->elem_len);
+    if (array->type == CFI_type_float || array->type == CFI_type_float_Complex)
+      data_.real_bytes = 4;
+    if (array->type == CFI_type_double || array->type == CFI_type_double_Complex)
+      data_.real_bytes = 8;
     if (!axes.empty() && axes.back().extent == -1) {
       throw sbx::Error(
           sbx::Exit::bad_input,

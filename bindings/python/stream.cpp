@@ -30,8 +30,12 @@ py::array dense(py::object data) {
 }
 
 Stream::Data data_of(const py::array& array) {
-  return {{static_cast<const std::byte*>(array.data()), static_cast<std::size_t>(array.nbytes())},
-          array.itemsize()};
+  Stream::Data data{
+      {static_cast<const std::byte*>(array.data()), static_cast<std::size_t>(array.nbytes())},
+      array.itemsize()};
+  const char kind = array.dtype().attr("isnative").cast<bool>() ? array.dtype().kind() : ' ';
+  if (kind == 'f' || kind == 'c') data.real_bytes = array.itemsize() / (kind == 'c' ? 2 : 1);
+  return data;
 }
 
 template <auto kAppend>

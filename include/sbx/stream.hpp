@@ -1,9 +1,11 @@
 // A file of the program's own that follows the run's checkpoints. docs/streams.md has the rules.
 #pragma once
 
+#include <complex>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <ranges>
 #include <span>
@@ -37,11 +39,16 @@ class SBX_EXPORT Stream {
     template <std::ranges::contiguous_range Range>
     requires std::is_trivially_copyable_v<std::ranges::range_value_t<Range>> Data(
         const Range& values)
-        : Data(std::as_bytes(std::span(values)), sizeof(std::ranges::range_value_t<Range>)) {}
+        : Data(std::as_bytes(std::span(values)), sizeof(std::ranges::range_value_t<Range>)) {
+      using T = std::ranges::range_value_t<Range>;
+      if (std::is_same_v<T, float> || std::is_same_v<T, std::complex<float>>) real_bytes = 4;
+      if (std::is_same_v<T, double> || std::is_same_v<T, std::complex<double>>) real_bytes = 8;
+    }
     // NOLINTEND(google-explicit-constructor)
 
     std::span<const std::byte> bytes;
     std::int64_t value_bytes = 1;
+    std::int64_t real_bytes = 0;  ///< 4 or 8, if the values are known to consist of such reals.
   };
 
   /// Make it before `solve`, `begin` or `restore`. A relative `file` lies in the output folder.
@@ -59,6 +66,8 @@ class SBX_EXPORT Stream {
   [[nodiscard]] stream::OpenStream& opened() const;
 
   std::weak_ptr<stream::OpenStream> open_;
+  /// It lasts as long as `open_`.
+  std::function<void(const Data&, const Box&, const Halo&)> require_no_nan_;
 };
 
 }  // namespace sbx

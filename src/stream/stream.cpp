@@ -4,14 +4,35 @@
 #include "stream/open_stream.hpp"
 
 namespace sbx {
+namespace {
 
 using Kind = stream::Share::Kind;
+
+/// It has no values unless `data` consists of reals of this type.
+template <class T>
+Field<T> reals_of(const std::string& name, const Stream::Data& data, Box box, Halo halo) {
+  if (data.real_bytes != sizeof(T)) return {.name = name, .values = {}};
+  for (Index3* counts : {&box.extent, &halo.before, &halo.after})
+    counts->back() *= data.value_bytes / data.real_bytes;
+  // A field's span is mutable only for a restore.
+  const std::span values(const_cast<T*>(reinterpret_cast<const T*>(data.bytes.data())),
+                         data.bytes.size() / sizeof(T));
+  return {.name = name, .values = values, .box = box, .halo = halo};
+}
+
+}  // namespace
 
 Stream::Stream(Run& run, const std::filesystem::path& file) {
   const auto open = std::make_shared<stream::OpenStream>(run, file);
   if (checkpoint::Kept* kept = run::checkpointer_of(run).kept()) kept->attach(open->name(), open);
   run::observe(run, open);
   open_ = open;
+  require_no_nan_ = [&results = run::finite_results_of(run), name = file.filename().string()](
+                        const Data& data, const Box& box, const Halo& halo) {
+    data.real_bytes == sizeof(float)
+        ? results.require_no_nan(reals_of<float>(name, data, box, halo))
+        : results.require_no_nan(reals_of<double>(name, data, box, halo));
+  };
 }
 
 stream::OpenStream& Stream::opened() const {
@@ -29,8 +50,10 @@ void Stream::append_parts(std::int64_t step, const Data& part) {
 
 void Stream::append_field(std::int64_t step, const Data& values, const Index3& grid, const Box& box,
                           const Halo& halo) {
-  opened().append(step,
-                  {Kind::field, values.bytes, stream::Region{grid, box, values.value_bytes}, halo});
+  stream::OpenStream& open = opened();
+  require_no_nan_(values, box, halo);
+  open.append(step,
+              {Kind::field, values.bytes, stream::Region{grid, box, values.value_bytes}, halo});
 }
 
 }  // namespace sbx

@@ -20,12 +20,15 @@ PROGRAM = """if True:
     def output(n):
         image[0, 7, 7] += term("image", n)
         frames.append(n, np.full_like(u, term("frames", n)))
+        movie.append_field(n, np.full(u.shape, complex(0, term("movie", n))), *where)
+        movie.append_field(n, np.full(u.shape, -1, np.int32), *where)
 
     with sbx.exit_on_error(), sbx.Run(comm, steps=100, checkpoint_folder=out) as run:
         run.protect_field("u", u, *where)
         run.protect_image("image", image, *where)
         run.record(sbx.Traces([comm.rank], lambda: [term("traces", u[0, 0, 0])]))
         frames = sbx.Series(run, "frames", u.dtype, *where)
+        movie = sbx.Stream(run, "movie")
         if "declared" in words:
             run.allow_nan(words[-1])
         for n in range(run.restore() + 1, 21):
@@ -42,7 +45,7 @@ def start(out: Path, *words: str, code: int = 0) -> str:
     return mpirun([PYTHON, "-c", PROGRAM, out, *words], [1, 1], code).stderr
 
 
-@pytest.mark.parametrize("name", ["image", "traces", "frames", "kept"])
+@pytest.mark.parametrize("name", ["image", "traces", "frames", "kept", "movie"])
 def test_a_result_may_hold_nan_only_as_a_declared_marker(name: str, tmp_path: Path) -> None:
     assert f'allow_nan("{name}")' in start(tmp_path / "plain", name, code=70)
     assert "NaN or Inf" in start(tmp_path / "inf", "inf", name, code=70)

@@ -6,4 +6,6 @@ A model that tested 0.5 (loops) found `exact_inversion_keeps_lossy_result`. One 
 
 **Fix.** An inner run passes its `Loss` to the runs around it, in the terms of all four options that bound one. The trial fix passed only the error. Each part is capped by what the outer run allows, or an exact outer run with lossy inner ones would start over for ever. So such a run still cannot tell.
 
+A model that tested the fixes for 0.6 found `block_tolerance_keeps_lossy_inversion`. That option now allows no other loss, as for a single run.
+
 **Test.** `tests/run/test_outlived_results.py`: `test_an_outer_run_starts_over_for_its_inner_runs_loss`. **Cost.** None.

@@ -10,4 +10,6 @@ One that tested a trial fix found `partners_output_steps_unseen`.
 The trial fix always started over. That doubled the steps of a loop whose `after_step` only prints (`snapshot_cadence_costs_all_steps`), and ended one that had erased its input (`extended_migration_needs_erased_frames`).
 So a fingerprint vouches for sums, and a run that has erased frames is refused in place of starting over. A store of 0.5 does not say its steps, and is taken to have the first that it is given.
 
+A model that tested the fixes for 0.6 found that a mistyped list hid the finished result (`mistyped_output_steps_cost_the_result`). So the list is part of the request, where it matters. A fingerprint that only names the shot still lets a wrong sum by (`fingerprint_keeps_old_last_output`).
+
 **Test.** `tests/run/test_stored_results.py`: the first three tests. **Cost.** With `at = {1, steps}`, an extension may take all steps again.

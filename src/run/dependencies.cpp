@@ -61,11 +61,17 @@ void add_latest(std::vector<fs::path>& list, const fs::path& folder) {
   list.push_back(folder);
 }
 
+std::set<std::string> kinds_in(const fs::path& folder) {
+  const auto found = process().problems.find(folder);
+  if (found == process().problems.end()) return {};
+  return found->second.outcome.value_or(RunOutcome{}).kinds;
+}
+
 /// Whether a run with results of these `kinds` belongs to a later shot than the `source`. It does
 /// if a run with its kinds is like the source, began the job's first shot, or lies between the
 /// source and the next run like that.
 bool is_next_shot(const std::set<std::string>& kinds, const fs::path& source) {
-  const auto its = process().problems.at(source).outcome.value_or(RunOutcome{}).kinds;
+  const auto its = kinds_in(source);
   bool is_in_range = true;
   bool has_passed = false;
   bool has_its_like = false;
@@ -330,11 +336,14 @@ std::string Dependencies::why_early_read_is_stale() const {
   return "";
 }
 
-std::string Dependencies::why_source_has_changed(const std::set<std::string>& kinds) const {
+auto Dependencies::find_changed_source(const std::set<std::string>& kinds, bool is_continued) const
+    -> Change {
   const std::scoped_lock lock(process().mutex);
   for (const Forerunner& old : leeway_->forerunners) {
     if (!old.may_be_read) continue;
     fs::path changed = successor_of(old, &kinds);
+    if (is_continued && changed != normal(folder_ / old.folder)) changed.clear();
+    const bool is_other_problem = !changed.empty();
     for (const auto& [folder, problem] : process().problems) {
       if (!problem.outcome || !is_same_problem(problem.outline, old.outline)) continue;
       const Pass now = process().passes[folder];
@@ -343,10 +352,15 @@ std::string Dependencies::why_source_has_changed(const std::set<std::string>& ki
       changed = serves ? "" : folder;
       if (serves) break;
     }
-    if (!changed.empty() && !is_next_shot(kinds, changed))
-      return "it may have used results of " + changed.string() + ", which have changed";
+    if (changed.empty() || is_next_shot(kinds, changed)) continue;
+    // One that is seen to read its own forward run has not read those of other shots.
+    const auto is_its_like = [&](const Input& input) {
+      const fs::path folder = normal(folder_ / input.folder);
+      return folder != changed && kinds_in(folder) == kinds_in(changed);
+    };
+    if (std::ranges::none_of(leeway_->inputs, is_its_like)) return {changed, is_other_problem};
   }
-  return "";
+  return {};
 }
 
 void Dependencies::note_arrays(

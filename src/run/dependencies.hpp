@@ -79,8 +79,14 @@ class Dependencies {
   /// Why the restored steps may be out of date, if they came after a read of another problem's
   /// results than this start has read. Else nothing.
   [[nodiscard]] std::string why_early_read_is_stale() const;
-  /// The same for results of these `kinds`, if a run that they may have been made from has changed.
-  [[nodiscard]] std::string why_source_has_changed(const std::set<std::string>& kinds) const;
+  struct Change {
+    std::string folder{};  ///< Empty if there is none.
+    bool is_other_problem = false;
+  };
+  /// Of a run that results of these `kinds` may have been made from unseen. A run that
+  /// `is_continued` may go on with the results in another folder.
+  [[nodiscard]] Change find_changed_source(const std::set<std::string>& kinds,
+                                           bool is_continued) const;
   /// A refusal if a kept array that they have read has been replaced in later steps of its run.
   /// Collective.
   [[nodiscard]] std::string why_overtaken() const;

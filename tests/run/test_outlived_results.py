@@ -2,6 +2,7 @@
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from tests.checkpoint import folders
@@ -26,7 +27,8 @@ def told(program: str, root: Path, words: str) -> str:
     return folders.start(SWAP + program + TELL, root, *words.split()).stdout
 
 
-@pytest.mark.parametrize("exact", ["compress='off'", "compress='always',block_bound=0"])
+@pytest.mark.parametrize("exact", ["compress='off'", "compress='always',block_bound=0",
+                                   "compress='always',block_tolerance=1e-9"])
 def test_an_outer_run_starts_over_for_its_inner_runs_loss(exact: str, tmp_path: Path) -> None:
     inversion = """
     options = eval(f"dict({words[0]})")
@@ -38,9 +40,11 @@ def test_an_outer_run_starts_over_for_its_inner_runs_loss(exact: str, tmp_path: 
                 inner.solve(**swapping(inner, v))
             image[...] += v
         outer.solve(**count(u), after_step=solve_inner)"""
-    right = told(inversion, tmp_path / "right", exact)
-    assert told(inversion, tmp_path / "job", "compress='always'") != right
-    assert told(inversion, tmp_path / "job", exact) == right
+    right, lossy, again = (
+        np.frombuffer(bytes.fromhex(told(inversion, tmp_path / job, options)))
+        for job, options in [("right", exact), ("job", "compress='always'"), ("job", exact)])
+    assert np.abs(lossy - right).max() > 1e-5
+    assert np.abs(again - right).max() <= 1e-6 * ("block_tolerance" in exact)
 
 
 def test_an_inner_run_whose_source_has_new_noise_is_taken_again(tmp_path: Path) -> None:
@@ -51,14 +55,16 @@ def test_an_inner_run_whose_source_has_new_noise_is_taken_again(tmp_path: Path) 
                 outer.save_next()
             if n != 50:
                 return
+            w = -u if "edit" in words else u
             with open_run("inner") as inner:
                 inner.protect_field("v", v, *where)
-                inner.solve(**count(v) | dict(advance=lambda s: np.add(v, s[0] * u, out=v)))
+                inner.solve(**count(v) | dict(advance=lambda s: np.add(v, s[0] * w, out=v)))
             assert np.allclose(v, 100 * u, rtol=1e-12)
             if "leave" in words:
                 sys.exit()
         outer.solve(**swapping(outer, u), after_step=body)"""
     folders.start(program, tmp_path, "leave")
+    assert "another problem" in folders.start(program, tmp_path, "edit", code=64).stderr
     assert "starts over" in folders.start(program, tmp_path).stderr
 
 
@@ -84,10 +90,21 @@ STAGES = """
 @pytest.mark.parametrize("route", ["file", "memory"])
 def test_a_later_stage_follows_what_it_may_have_read(route: str, tmp_path: Path) -> None:
     last = told(STAGES, tmp_path / "job", f"{route} always 1")
-    for words in f"{route} off 1", f"{route} off 2":
+    for words in f"{route} always 2", f"{route} off 2":
         right = told(STAGES, tmp_path / words, words)
         assert right != last
         assert (last := told(STAGES, tmp_path / "job", words)) == right
+
+
+def test_a_stage_that_may_start_over_for_ever_is_asked(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    told(STAGES, tmp_path, "file off 1")
+    image = told(STAGES, tmp_path, "file off 2")
+    refusal = folders.start(SWAP + STAGES + TELL, tmp_path, "file", "off", 3, code=64)
+    assert "SBX_ACCEPT_CHANGED_RUNS=1" in refusal.stderr
+    for word in "1", "":
+        monkeypatch.setenv("SBX_ACCEPT_CHANGED_RUNS", word)
+        assert told(STAGES, tmp_path, "file off 3") == image
 
 
 def test_a_later_shot_does_not(tmp_path: Path) -> None:

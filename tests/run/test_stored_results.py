@@ -56,6 +56,12 @@ def test_other_output_steps_of_an_unfinished_run_need_a_fingerprint(tmp_path: Pa
     assert output(tmp_path, "out 100 5 named").endswith(" 0")
 
 
+def test_a_mistyped_list_leaves_the_finished_result(tmp_path: Path) -> None:
+    assert output(tmp_path, "out 100 10") == "550 0"
+    output(tmp_path, "out 100 5 stop", 75)
+    assert output(tmp_path, "out 100 10") == "550 0"
+
+
 def test_a_new_folder_gets_no_stream_of_other_steps(tmp_path: Path) -> None:
     output(tmp_path, "coarse 20 10 named stream")
     output(tmp_path, "fine 20 5 named stream")

@@ -9,4 +9,7 @@ Units now also come from [test waves that the solver runs](../units-of-traces.md
 With a hydrophone of the potential, or of the pressure's sum over time, it is at 0.10.
 
 Tests: `TraceUnits.OfAnotherReceiversArrayTakeNoLimitAway` and `TraceUnits.DoNotComeFromALayerFarAway`, which 0.5 fails at 3.5 and 1.2 times the limit.
+A model that tested this fix (results) got the same 7.5 times in two more ways. `receivers_of_one_output_array`: one output array passed for one unit, so no wave was run.
+`source_monitor_takes_geophones_limit`: a receiver read the source's force, which no wave has. What a source's step makes of a state at rest now counts in each unit. Test: `TraceUnits.DifferWithinOneArrayOfOutputAndMayBeThoseOfASource`.
+
 Cost: 120 test steps in the audit of a run with mixed receivers.

@@ -98,6 +98,35 @@ TEST(TraceUnits, OfAnotherReceiversArrayTakeNoLimitAway) {
   }
 }
 
+TEST(TraceUnits, DifferWithinOneArrayOfOutputAndMayBeThoseOfASource) {
+  for (const double of_source : {0.0, 1e12}) {
+    const auto write_outputs = [=](Spread& spread, Spread::Values& outputs) {
+      outputs.resize(spread.u.size());
+      spread.protect("outputs", outputs);
+      const std::span row(&outputs[0], kReceivers);
+      spread.solver.advance = [=, own = spread.solver.advance,
+                               sample = spread.solver.traces.sample](auto amplitudes) {
+        own(amplitudes);
+        if (!sample) return;
+        sample(row);
+        row[0] = 1e6 * row[0] + of_source * amplitudes[0];
+      };
+      if (world_rank() != 0) return;
+      spread.solver.traces.sample = [=](std::span<double> to) {
+        std::ranges::copy(row, to.begin());
+      };
+    };
+    std::array<Spread::Values, 2> outputs;
+    Spread exact(exact_for(kSteps), 1, false);
+    write_outputs(exact, outputs[0]);
+    exact.solve();
+    Spread lossy(lossy_for(kSteps), 1, false);
+    write_outputs(lossy, outputs[1]);
+    EXPECT_GT(lossy.solve().lossy_uses, 0);
+    EXPECT_LT(worst_error(lossy, exact, 1 / (1e6 + of_source)), 1e-2) << of_source;
+  }
+}
+
 // A slow layer has nearly all of the speed's mean weight in the energy, as air has of a pressure's.
 TEST(TraceUnits, DoNotComeFromALayerFarAway) {
   const auto add_layer = [](Spread& spread) {

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "record/nodes.hpp"
+#include "verify/step_checks.hpp"
 
 namespace sbx::run {
 namespace {
@@ -45,8 +46,10 @@ Numbers of_all(const Subject& subject, const Numbers& own) {
   return all;
 }
 
-/// Whether all read one array, and none takes a derivative. Their gains are then their units.
-bool measure_one_thing(Trial& trial, const std::vector<Numbers>& gains) {
+/// Whether all read one array, and none takes a derivative. Their gains are then their units. An
+/// array with all of the energy, or none, may hold a pressure and a velocity side by side.
+bool measure_one_thing(Trial& trial, const std::vector<Numbers>& gains, const Numbers& shares) {
+  if (std::ssize(shares) - std::ranges::count(shares, 0) <= 1) return false;
   constexpr double kLeastMean = 1e-3;
   trial.state().for_each([](auto values, std::size_t /*array*/) { std::ranges::fill(values, 1); });
   const Numbers means = trial.sample();
@@ -54,7 +57,8 @@ bool measure_one_thing(Trial& trial, const std::vector<Numbers>& gains) {
   for (std::size_t array = 0; array < gains.size(); ++array) {
     for (std::size_t ear = 0; const double gain : gains[array]) {
       const bool is_derivative = std::abs(means[ear++]) < kLeastMean * gain;
-      if (gain > 0) things[array] = std::max(things[array], is_derivative ? 2 : 1);
+      if (gain > 0)
+        things[array] = std::max(things[array], is_derivative || shares[array] == 0 ? 2 : 1);
     }
   }
   trial.subject().comm->start_all_reduce(std::span(things), MPI_MAX).wait();
@@ -98,11 +102,36 @@ void load_wave(Trial& trial, std::span<const double> sizes, double amplitude, co
   });
 }
 
+// A receiver may read a source's force, of which no wave has any.
+Numbers readings_of_sources(Trial& trial, const Identity& identity, const Findings& findings) {
+  Numbers most(trial.subject().solver->traces.receivers.size());
+  const auto read = [&] {
+    Numbers largest = trial.state().largest();
+    for (std::size_t array = 0; array < largest.size(); ++array) {
+      if (findings.shares[array] == 0) largest[array] = 0;
+    }
+    const double amplitude = amplitude_reaching(largest, identity, findings);
+    std::ranges::transform(most, trial.sample(), most.begin(), [=](double before, double now) {
+      return amplitude > 0 ? std::fmax(before, std::abs(now) / amplitude) : before;
+    });
+  };
+  trial.load_rest();
+  trial.step(std::min(findings.loudest_step, trial.subject().last_step - 1));
+  read();
+  if (!findings.linear_in_sources) return most;
+  trial.load_rest();
+  trial.advance(Numbers(trial.sources(identity.typical_step).size(), 1));
+  read();
+  return most;
+}
+
 // The solver itself gives each array its size at each node: by the impedance there, and in arrays
 // with no energy too. Two phases a quarter turn apart leave no receiver in a node.
-Numbers units_of(const Wave& wave, Trial& trial, const Identity& identity,
-                 const Findings& findings) {
-  Numbers units(trial.subject().solver->traces.receivers.size());
+Numbers units_of(const Wave& wave, Trial& trial, const Identity& identity, const Findings& findings,
+                 const Numbers& of_sources) {
+  Numbers units = of_sources;
+  for (double& unit : units)
+    unit *= findings.amplitude * std::sqrt(static_cast<double>(wave.steps));
   if (findings.linear_in_sources) trial.silence(identity.typical_step);
   for (const double phase : {0.0, std::numbers::pi / 2}) {
     load_wave(trial, identity.sizes, findings.amplitude, wave, phase);
@@ -129,18 +158,16 @@ Gains measure_gains(Trial& trial, const Identity& identity, const Findings& find
     });
   }
   gains.units.of_signs = of_all(trial.subject(), own);
-  // An array with all the energy may hold a pressure and a velocity side by side.
-  const bool may_be_stacked =
-      std::ssize(findings.shares) - std::ranges::count(findings.shares, 0) == 1;
   // Units only ever lower the floor that a trace has as it stands.
   const auto is_loud = [](double square, double floor) { return square >= 16 * floor; };
   if (trial.subject().comm->all(
           std::ranges::equal(squares, faintest_traces(squares, {}), is_loud)) ||
-      (!may_be_stacked && measure_one_thing(trial, gains.by_array))) {
+      measure_one_thing(trial, gains.by_array, findings.shares)) {
     return gains;
   }
+  const Numbers of_sources = readings_of_sources(trial, identity, findings);
   for (const Wave& wave : kWaves)
-    gains.units.of_waves.push_back(units_of(wave, trial, identity, findings));
+    gains.units.of_waves.push_back(units_of(wave, trial, identity, findings, of_sources));
   return gains;
 }
 

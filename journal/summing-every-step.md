@@ -42,6 +42,11 @@ In a lossy run a jump of the energy only brings the check forward. The doubts, t
 - A wavelet rises by many orders in 24 steps. Where a look cut the sum short, the round-off of the sources that were taken ahead was over the whole field, and sound solvers of four test programs were accused. That round-off is now in the limit.
 - An unstable solver's replay ended 43 tolerances away, with a sum just over its limit. That passed for damage, until the table's last row took it.
 - A model that tested this design (sums) found `shallow_shot_taken_for_damaged_memory`: 3 of its 62 sound shots ended with 70. A sum began at the loudest step, and the budget then fell with the source's own energy, to under the first state's coding error. That error is now in the limit (`StepSum.AShotThatFadesAtOnceIsNoDamage`).
+- A look's two copies were kept in memory too, so that a disk which fails during a look would not end the job. The peak rose from 135 and 136 MB to 149 and 155, and that was taken back. They wait on the disk, as in 0.5.
+
+## What it catches
+
+Of the 400 seeded flips of `flips_test`, 296 were caught and 104 missed. None ended outside the tolerance, and the worst was at 0.92. 0.5 had 100 outside it, the worst at 18. Of those caught, 42 made the run exact.
 
 ## What it costs
 
@@ -51,6 +56,19 @@ In a lossy run a jump of the energy only brings the check forward. The doubts, t
 | --- | --- | --- | --- | --- |
 | `fft` | 122 | 136 | 404 | 478 |
 | `transposes` | 126 | 138 | 405 | 478 |
+
+Those runs came before the codec's own changes in 0.6. Their median steps took 11.6 and 15.2 ms with 0.5, and 10.8 now, so the machine's load hid that cost.
+
+A damped Python solver on 64^3 nodes had a source in all of its 600 steps. Each figure is of one run, with its checks, and includes the codec's changes.
+
+| Given as | CPU seconds: 0.5 | Now | MB on the wire: 0.5 | Now |
+| --- | --- | --- | --- | --- |
+| `advance` | 3.2 | 3.7 | 188 | 208 |
+| `step(n)`, with the source after its exchanges | 4.7 | 7.9 | 183 | 225 |
+| `step(n)`, with the source before them, and no twin | 3.8 | 8.4 | 126 | 672 |
+
+**A lean solver can pass 1.5 times raw's memory.** A lossless piece is under way beside the sum, a filter doubles the sum, and only the histories can give way.
+With both, and a twin, a model's test (`sum_passes_the_memory_promise`) takes 1.87 times, where 0.5 took 1.59. With no filter and no memory variables it takes 1.8, where 0.5 took 1.32 and needed no twin.
 
 In 12,288 steps with no save the disks got 25 raw states, as with 0.5. A stop under a lasting source took 25 calls of the step, where 0.5 took 14.
 

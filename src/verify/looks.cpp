@@ -143,12 +143,8 @@ void Checks::look_at(StepKind& kind, budget::Ledger& ledger) {
   // What one look finds lasts only to the next. The first may be of a field near underflow.
   if (is_typical) ledger.surprises() = {};
   Sighting seen;
-  // Its copies take the room of the steps' sum, so a disk that fails meanwhile does not end the
-  // job.
-  subject_.checkpointer->lend_memory(2 * subject_.state->bytes());
   with_trial_aside(
       [&](Trial& trial) { seen = look(trial, record_.identity, findings, kind.open, ledger); });
-  subject_.checkpointer->lend_memory(0);
   const Stretch stretch = std::exchange(kind.open, {});
   const double old_surcharge = std::exchange(kind.surcharge, 0);
   subject_.checkpointer->note_change();

@@ -17,7 +17,7 @@ To exempt every run beside an open one on all ranks would be simpler, but would 
 **Loops on `end_step` count.** The first design covered only held loops and `after_step`. But a program that owns its loop can exchange values between two calls just as well, and resumes just as wrongly.
 The cost is the line in programs that use a part of their ranks for a single run.
 
-**What stays the program's word.** That the teams are independent. A `solve` with no `after_step` was exempt [until 0.6](bugs/coupled-teams-in-solve.md).
+**What stays the program's word.** That the teams are independent, and that the step of a `solve` with no `after_step` does not talk to another team.
 
 ## In full, as the manual had it at 3ea2fa0d
 

@@ -593,8 +593,6 @@ def test_a_stop_in_an_inner_run_keeps_the_outer_steps(
         tmp_path: Path, frames: str, first: str) -> None:
     """Inner runs on groups of ranks cost one repeated outer step."""
     program = """
-    if words[0] == "groups":
-        sbx.join_job(comm, "independent")
     def shoot(n):
         v = np.zeros_like(u)
         if (n, first) == (3, 0):

@@ -116,11 +116,10 @@ TEST_F(Independence, SoDoesALoopOnEndStep) {
   expect_to_need_the_word([this] { own_loop(); });
 }
 
-TEST_F(Independence, SoDoesARunWithNoBody) {
-  expect_to_need_the_word([this] { solve(false); });
+TEST_F(Independence, ARunWithNoBodyOrNoStoreDoesNot) {
+  solve(false);
+  hold_loop({});
 }
-
-TEST_F(Independence, ARunWithNoStoreDoesNot) { hold_loop({}); }
 
 TEST_F(Independence, NorDoesThePartnerOfARunOnAllRanks) {
   Counter all(MPI_COMM_WORLD, root_ / "all");

@@ -142,10 +142,3 @@ def test_members_on_some_ranks_go_back_with_a_leader_that_has_no_steps(tmp_path:
     folders.start(led, tmp_path, 40, "always", "stop", code=75)
     folders.start(led, tmp_path, 40, "always")
     assert "starts over" in folders.start(led, tmp_path, 80, "lossless").stderr
-
-
-def test_teams_in_solve_must_say_that_they_are_independent(tmp_path: Path) -> None:
-    alone = TEAM + """
-    with sbx.exit_on_error(), run:
-        run.solve(**count(u))"""
-    assert "call join_job" in folders.start(alone, tmp_path, 10, "off", code=64).stderr

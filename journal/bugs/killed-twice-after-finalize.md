@@ -9,6 +9,9 @@ Script: `killed_twice_after_finalize_gives_0`. Found by a model that tested 0.5 
 **Fix.** The guess is gone. Such an end counts as a failure, and the job gives 70. The two programs do look alike, so the sound one declares `SBX_SCRIPTS_KEEP_CODES=1`, which the message names.
 Ranks on other hosts say when they leave MPI and when they exit, and the supervisor compares the counts.
 
+A model that tested this (wipes) still got 0 if the restart skipped the finished shot, since a rank with no `Run` has no page (`killed_writer_of_skipped_run_gives_0`).
+Each rank now has a file from loading libsbx until its `exit` (`test_nor_a_kill_of_a_rank_that_opened_no_run`). A rank with no `Run` on another host than the supervisor's is still not seen.
+
 **Test.** `test_an_unseen_end_that_repeats_needs_the_users_word`. It replaces the case of `test_nor_a_kill_after_mpi_has_ended` that demanded the guess.
 
 **Cost.** An upgrade step for a program that ends by `_exit(0)` behind a script. With it, that program is started once, where it was started twice.

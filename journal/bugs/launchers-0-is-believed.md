@@ -12,4 +12,7 @@ If any rank began, 0 needs a rank that finished. A helper process that loads lib
 
 To demand that word of every rank was rejected. On other hosts it travels by standard error, which a sound program may redirect after it has begun.
 
+A model that tested this (wipes) found two more. A rank's child that imported sbx spoke as a rank (`helper_vouches_for_killed_ranks`), so the first process with a rank's number now claims it.
+Ranks that skip every shot and end by `_exit(0)` give no word (`skipping_job_with_quick_exit_fails`). They look just like ranks that were killed, so they need `SBX_SCRIPTS_KEEP_CODES=1`, which the message names.
+
 **Test.** `test_ranks_that_end_before_a_run_have_not_finished`.

@@ -8,6 +8,8 @@ Script: `restart_loses_standard_input`. Found by a model that tested 0.5 (tools)
 
 **Fix.** `InputReplay` rewinds a file. It keeps what comes through a pipe, and gives each start a new pipe with all of it.
 
-**Test.** `test_each_start_gets_the_whole_input`.
+The first version read ahead of the command. A model that tested it (wipes) ran `while read shot; do sbx supervise ...`, which then took only the first shot (`supervisor_eats_the_list_of_shots`). It now peeks, and takes only what the command has read.
 
-**Cost.** The supervisor holds piped input in memory, as far as the command has read it, and one pipe's worth more.
+**Test.** `test_each_start_gets_the_whole_input` and `test_input_that_the_command_does_not_read_is_left`.
+
+**Cost.** The supervisor holds piped input in memory, as far as the command has read it.

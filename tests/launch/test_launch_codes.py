@@ -10,6 +10,7 @@ import pytest
 from tests.launch.nodes import (FOREVER, PATIENCE_S, SBX, SOLVER, sbx, starts, step, wait_for,
                                 wait_for_steps)
 from tests.launch.test_launch_supervise import MPIRUN
+from tests.support.mpirun import BUILD, CACHE, PYTHON
 
 LOSES_THE_CODE = ["sh", "-c", '"$@"; true', "sh"]
 
@@ -62,6 +63,12 @@ def test_an_unseen_end_that_repeats_needs_the_users_word(tmp_path: Path, launche
     assert result.returncode == 0
 
 
+@pytest.mark.parametrize("launcher", ["supervise", "run"])
+def test_nor_a_kill_of_a_rank_that_opened_no_run(tmp_path: Path, launcher: str) -> None:
+    result = under(launcher, tmp_path, LOSES_THE_CODE, f"steps=0 last={signal.SIGKILL.value}")
+    assert (result.returncode, len(starts(tmp_path))) == (0, 4)
+
+
 @pytest.mark.parametrize("elsewhere", ["", 'rmdir "$SBX_PULSE"; '])
 @pytest.mark.parametrize("earlier", ["", '"$@" before=0 steps=0; '])
 @pytest.mark.parametrize("end", ["do=segv", "do=3 exit=1"])
@@ -72,6 +79,16 @@ def test_ranks_that_end_before_a_run_have_not_finished(tmp_path: Path, elsewhere
                  elsewhere + earlier + '"$@"; exit 0', "sh", *MPIRUN, SOLVER, tmp_path,
                  *f"steps=5 before=1 {end}".split())
     assert result.returncode == 70 and "none of its ranks" in result.stderr
+
+
+@pytest.mark.skipif(CACHE["SBX_PYTHON"] != "ON", reason="the Python package is not built")
+def test_a_ranks_child_does_not_speak_for_it() -> None:
+    rank = ("import os, subprocess, sys, sbx;"
+            "subprocess.check_call([sys.executable, '-c', 'import sbx']); os._exit(0)")
+    for word, code in ("", 70), ("1", 0):
+        result = sbx("supervise", "--max-failures", 1, "--", "env", "PMI_RANK=0", PYTHON, "-c",
+                     rank, env={"PYTHONPATH": f"{BUILD}/python", "SBX_SCRIPTS_KEEP_CODES": word})
+        assert result.returncode == code
 
 
 def test_a_launcher_that_starts_no_rank_has_not_finished_the_run(tmp_path: Path) -> None:

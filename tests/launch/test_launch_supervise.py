@@ -117,6 +117,13 @@ def test_each_start_gets_the_whole_input(tmp_path: Path, supply: str) -> None:
     assert (result.returncode, len(result.stdout), result.stdout == text) == (0, len(text), True)
 
 
+def test_input_that_the_command_does_not_read_is_left() -> None:
+    loop = 'while read shot; do "$@" sh -c "read depth; echo $shot \\$depth"; done'
+    result = subprocess.run(["sh", "-c", loop, "sh", SBX, "supervise", "--without-libsbx", "--"],
+                            input="1\n10\n2\n20\n", stdout=subprocess.PIPE, text=True)
+    assert result.stdout == "1 10\n2 20\n"
+
+
 def test_a_full_log_changes_no_outcome() -> None:
     script = '[ $SBX_JOB_START = 2 ] || exit 70; exit 64'
     with open("/dev/full", "w") as log:

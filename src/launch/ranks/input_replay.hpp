@@ -20,7 +20,6 @@ class InputReplay {
 
   off_t first_offset_ = lseek(STDIN_FILENO, 0, SEEK_CUR);
   std::string heard_;
-  bool has_ended_ = false;
   std::optional<Pipe> pipe_;
   std::jthread feeder_;
 };

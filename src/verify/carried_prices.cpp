@@ -121,9 +121,11 @@ bool NoiseChecks::prove_carried_prices() {
   // The comparison with the store has shown that a rough energy is right on these blocks.
   // A step with a local signature sends only the state, to which rounding can only add noise.
   constexpr double kFineShare = 1e-3;
-  const double shaped = read_shaped_error(kRoughShare, identity_->local.step != 0 ? kFineShare : 0);
+  const double roughness = identity_->local.step != 0 ? kFineShare : 0;
+  const double shaped = read_shaped_error(kRoughShare, roughness);
   if (!(shaped <= kMostExtraHarm)) return false;
   scale_costs(std::max(shaped, 1.0) * (1 + 2 * findings_->spread));
+  prove_shaping(kRoughShare, roughness);
   return true;
 }
 

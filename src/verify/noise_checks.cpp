@@ -143,9 +143,31 @@ double NoiseChecks::read_shaped_error(double roughness_of_energy, double roughne
   return trial_->rough_energy(findings_->amplitude, roughness_of_energy) / probe_energy();
 }
 
+double NoiseChecks::most_reading() const {
+  return 1 + 2 * budget::kSlackShare + 4 * findings_->spread;
+}
+
+// Shaping may leave nearly all the harm to one fast mode, which a single draw can all but miss.
+void NoiseChecks::prove_shaping(double roughness_of_energy, double roughness_of_steps) {
+  constexpr int kDraws = 4;
+  auto& exchanger = trial_->exchanger();
+  if (Allotment(exchanger, findings_->costs).least_harm() == 1) return;
+  bool holds = true;
+  exchanger.aside([&] {
+    for (int draw = 0; draw < kDraws && holds; ++draw) {
+      exchanger.end_step();  // The next step has new noise.
+      holds = read_shaped_error(roughness_of_energy, roughness_of_steps) <= most_reading();
+    }
+  });
+  if (holds) return;
+  for (UseCost& cost : findings_->costs) {
+    for (GroupCost& group : cost.groups) group = {group.sensitivity};
+  }
+}
+
 bool NoiseChecks::prove_prices() {
   if (findings_->costs.empty()) return true;
-  const double most = 1 + 2 * budget::kSlackShare + 4 * findings_->spread;
+  const double most = most_reading();
   // Calls that send only the state have nothing that rounding could spoil. It only adds noise, and
   // ten times as much of that shows whether it moves the energy.
   constexpr double kFineShare = kRoughShare / 10;
@@ -159,17 +181,20 @@ bool NoiseChecks::prove_prices() {
   };
   if (trial_->may_be_rough() &&
       sends_only_the_state([this] { trial_->step(identity_->typical_step); })) {
-    const bool is_rough =
-        findings_->energy_is_dear && sends_only_the_state([this] { trial_->energy(); });
+    bool is_rough = findings_->energy_is_dear && sends_only_the_state([this] { trial_->energy(); });
     double reading = read_shaped_error(is_rough ? kFineShare : 0, kFineShare);
-    if (is_rough && !(std::abs(read_again(kRoughShare) - reading) <= kRoughShare * reading))
+    if (is_rough && !(std::abs(read_again(kRoughShare) - reading) <= kRoughShare * reading)) {
+      is_rough = false;
       reading = read_again(0);
-    if (reading <= most) return true;
+    }
+    if (reading <= most) return prove_shaping(is_rough ? kFineShare : 0, kFineShare), true;
   }
   const double reading = read_shaped_error(0);
-  if (reading <= most) return true;
-  if (trial_->may_be_rough()) return false;
-  std::isfinite(reading) ? scale_costs(reading) : findings_->costs.clear();
+  if (!(reading <= most)) {
+    if (trial_->may_be_rough()) return false;
+    std::isfinite(reading) ? scale_costs(reading) : findings_->costs.clear();
+  }
+  prove_shaping(0, 0);
   return true;
 }
 
@@ -214,6 +239,7 @@ void NoiseChecks::allow_for_luck_in_shaping(UseCost& cost) const {
 // Finer bands share out the same total, so they keep the margins that it has been given.
 void NoiseChecks::refine(std::uint32_t bands) {
   findings_->bands = bands;
+  bool has_new_shaping = false;
   Pricer pricer(*trial_, *findings_, identity_->typical_step);
   for (UseCost& cost : findings_->costs) {
     const auto& census = trial_->exchanger().census(cost.plan);
@@ -226,7 +252,9 @@ void NoiseChecks::refine(std::uint32_t bands) {
       group.sensitivity *= std::max(margin, luck_for(findings_->spread));
     allow_for_luck_in_shaping(*finer);
     cost = std::move(*finer);
+    has_new_shaping = true;
   }
+  if (has_new_shaping) prove_shaping(0, 0);
   findings_->price_reading = read_prices();
 }
 

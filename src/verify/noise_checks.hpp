@@ -99,6 +99,9 @@ class NoiseChecks {
   /// there is no error to bear.
   std::optional<double> charge_rise(bool stores, Recorder* recorder);
   bool prove_carried_prices();
+  /// Ends the shaping unless more draws bear its price out.
+  void prove_shaping(double roughness_of_energy, double roughness_of_steps);
+  [[nodiscard]] double most_reading() const;
   bool energy_counts_the_error();
   void kick(Allotment::Shaped shaped = Allotment::Shaped::no);
   void let_errors_show();

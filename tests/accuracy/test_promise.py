@@ -58,6 +58,17 @@ def test_the_estimate_covers_the_error_of_a_plate_at_a_cut(seed: int) -> None:
     assert attempt("plates", seed)
 
 
+def test_shaped_noise_is_priced_for_the_one_mode_of_a_steel_bead(tmp_path: Path) -> None:
+    speeds = np.full((64, 8, 8), 340.0)
+    speeds[63, 4, 4] = 5900
+    errors, report = Case(speeds, {
+        "grid": [64, 8, 8], "spacing_m": [10.0] * 3, "dt_s": 3.3 / 5900, "steps": 1500,
+        "sources": [{**shot(6.8, 1.3), "position_m": [160.0, 20.0, 20.0]}], "receivers_m": [],
+        "snapshot_every_steps": 1500, "memory_factor": 1.5, "checkpoint_every_s": 600},
+        ranks=(1, 1)).measure(tmp_path)
+    assert 0 < errors.state <= report["error_estimate"] < 1e-3
+
+
 @pytest.mark.parametrize("share_of_estimate, is_kept", [(0.9, False), (1.01, False), (1.08, True)])
 def test_a_lower_tolerance_keeps_only_a_result_that_meets_it(
         tmp_path: Path, share_of_estimate: float, is_kept: bool) -> None:

@@ -8,4 +8,6 @@ A model that tested 0.5 (loops) found `exact_inversion_keeps_lossy_result`. One 
 
 A model that tested the fixes for 0.6 found `block_tolerance_keeps_lossy_inversion`. That option now allows no other loss, as for a single run.
 
+It also found `exact_windows_keep_lossy_image`, so a member passes its loss to its leader too.
+
 **Test.** `tests/run/test_outlived_results.py`: `test_an_outer_run_starts_over_for_its_inner_runs_loss`. **Cost.** None.

@@ -12,4 +12,6 @@ So a fingerprint vouches for sums, and a run that has erased frames is refused i
 
 A model that tested the fixes for 0.6 found that a mistyped list hid the finished result (`mistyped_output_steps_cost_the_result`). So the list is part of the request, where it matters. A fingerprint that only names the shot still lets a wrong sum by (`fingerprint_keeps_old_last_output`).
 
+So does the first extension of a store of 0.5 (`upgraded_extension_keeps_old_last_output`).
+
 **Test.** `tests/run/test_stored_results.py`: the first three tests. **Cost.** With `at = {1, steps}`, an extension may take all steps again.

@@ -9,6 +9,7 @@ from tests.checkpoint import folders
 from tests.support.mpirun import PYTHON, ROOT, mpirun, needs_open_mpi
 
 pytestmark = needs_open_mpi
+OLD = ROOT / "tests/release/v04"
 # The ranks swap halves of an array in each step, which may lose bits.
 SWAP = """
     def swapping(run, w, seed=0):
@@ -45,6 +46,23 @@ def test_an_outer_run_starts_over_for_its_inner_runs_loss(exact: str, tmp_path: 
         for job, options in [("right", exact), ("job", "compress='always'"), ("job", exact)])
     assert np.abs(lossy - right).max() > 1e-5
     assert np.abs(again - right).max() <= 1e-6 * ("block_tolerance" in exact)
+
+
+def test_so_does_a_leader_for_a_window_that_it_skips(tmp_path: Path) -> None:
+    windows = """
+    with sbx.exit_on_error(), open_run("long", 101, compress=words[0]) as long:
+        long.protect_field("u", u, *where)
+        long.protect_image("image", image, *where)
+        for window in range(max(long.begin(**count(u)) - 1, 0) // 100, 2):
+            with open_run(f"window{window}", 100 - 99 * window, compress=words[0]) as short:
+                turns = sbx.Turns(long, short)
+                short.solve(**swapping(short, v),
+                            after_step=lambda n: (long.step(), np.add(image, v, out=image)))
+        long.finish()"""
+    right = told(windows, tmp_path / "right", "off")
+    assert told(windows, tmp_path / "job", "always") != right
+    folders.start(SWAP + windows + TELL, tmp_path / "job", "off", code=75)
+    assert told(windows, tmp_path / "job", "off") == right
 
 
 def test_an_inner_run_whose_source_has_new_noise_is_taken_again(tmp_path: Path) -> None:
@@ -111,13 +129,35 @@ def test_a_later_shot_does_not(tmp_path: Path) -> None:
     assert told(STAGES, tmp_path, "file off 1 2") == told(STAGES, tmp_path, "file off 3 2")
 
 
-def test_a_new_folder_repeats_what_an_older_release_has_finished(tmp_path: Path) -> None:
-    old = ROOT / "tests/release/v04"
-    shutil.unpack_archive(old / "threshold.tar.xz", tmp_path)
-    stores = [{"SBX_STORE": str(tmp_path / f"threshold/store-m{machine}")} for machine in (1, 0)]
+def old_stores(root: Path) -> list[dict[str, str]]:
+    shutil.unpack_archive(OLD / "threshold.tar.xz", root)
+    stores = [{"SBX_STORE": str(root / f"threshold/store-m{machine}")} for machine in (1, 0)]
     for store in stores:  # As a launcher's, it names the folder whose it is.
         Path(store["SBX_STORE"], "tenants").write_text(">.\0runs/threshold-0\0;\n")
-    result = mpirun([PYTHON, old / "threshold.py", tmp_path / "new", "4", "after"], (1, 1), 0,
+    return stores
+
+
+def test_a_new_folder_repeats_the_forward_runs_of_an_older_release_s_job(tmp_path: Path) -> None:
+    shutil.unpack_archive(OLD / "threshold.tar.xz", tmp_path)
+    program = f"""
+    import runpy
+    store = os.environ.pop("SBX_STORE")
+    sys.argv = ["", "threshold", "4", "before"]
+    runpy.run_path("{OLD}/threshold.py")
+    os.environ["SBX_STORE"] = store
+    with sbx.exit_on_error(), open_run(words[0], 5, checkpoint_fingerprint="forward") as run:
+        run.protect_field("u", u, *where)
+        frames = sbx.Series(run, "frames", u.dtype, *where)
+        run.solve(**count(u), after_step=lambda n: frames.append(n, u))
+        assert (frames.read(3) == 3).all()
+        frames.erase()"""
+    for folder in "first", "second":
+        folders.start(program, tmp_path, folder)
+
+
+def test_a_new_folder_repeats_what_an_older_release_has_finished(tmp_path: Path) -> None:
+    stores = old_stores(tmp_path)
+    result = mpirun([PYTHON, OLD / "threshold.py", tmp_path / "new", "4", "after"], (1, 1), 0,
                     *stores)
     assert "an older sbx has finished it" in result.stderr
     assert result.stdout.split() == ["4", "10"]

@@ -95,6 +95,18 @@ def test_a_result_is_not_replaced_by_what_was_made_from_it(tmp_path: Path) -> No
     assert folders.exported(tmp_path, "out", "image").max() == 4
 
 
+def test_nor_between_the_loop_and_finish(tmp_path: Path) -> None:
+    assert "under another name" in folders.start("""
+    with sbx.exit_on_error(), open_run("out", 8) as run:
+        run.protect_field("u", u, *where)
+        run.begin(**count(u))
+        while run.step():
+            run.keep("image", u, *where)
+        run.recall("image", v, *where)
+        run.keep("image", v / 2, *where)
+        run.finish()""", tmp_path, code=64).stderr
+
+
 def test_a_window_s_header_has_the_field_that_it_began_with(tmp_path: Path) -> None:
     windows = """
     with sbx.exit_on_error(), open_run("long", 40) as long:

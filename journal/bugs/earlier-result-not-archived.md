@@ -9,3 +9,5 @@
 **Fix.** The drain of a stop, or of a new pass, adds the result, and fails without it.
 
 **Test.** `test_a_stop_archives_the_earlier_passes_result`.
+
+**Later.** A model that tested this fix found `early_stop_misses_earlier_result`: a stop that never opened the run archived only its newest checkpoint. The test for 75 now lists an earlier result as a run of its own.

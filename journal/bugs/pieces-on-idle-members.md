@@ -11,3 +11,5 @@
 **Test.** `test_launch_idle_members.py`.
 
 **Cost.** Each fetching machine lists every other member, which is unmeasured beyond six. A team that sees neither a mark nor a manifest still starts over.
+
+**Later.** A model that tested this fix found `one_full_disk_fails_the_fetch`. A share that a machine cannot take is now dealt among the others.

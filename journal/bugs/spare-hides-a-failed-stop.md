@@ -11,3 +11,5 @@
 **Test.** `AStopHasFailedOnAllNodesIfASpareHoldsWhatIsNotArchived`, `ASpareThatWasAskedToGoIsNotDrafted`.
 
 **Cost.** A spare takes 2.5 s to leave.
+
+**Later.** A model that tested this fix found `spares_give_75_in_a_restart` and `spares_leave_a_stop_with_no_majority`. Only members with ranks up told of a stop, so the spares still left during a restart. Now any active member does, and one that has just rebooted stays too. `SparesStayForAStopThatComesDuringARestart` tests it.

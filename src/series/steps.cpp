@@ -23,6 +23,8 @@ std::int64_t steps_given_up(const checkpoint::Manifest& manifest) {
   return stage_of(manifest).given_up;
 }
 
+checkpoint::ReadStage stage_reader() { return run::read_stage; }
+
 std::int64_t step_of(const checkpoint::Manifest& manifest) {
   return manifest.id().step - steps_given_up(manifest);
 }

@@ -7,9 +7,11 @@
 #include <vector>
 
 #include "store/catalog.hpp"
+#include "store/format/stage.hpp"
 
 namespace sbx::series {
 
+checkpoint::ReadStage stage_reader();
 std::int64_t step_of(const checkpoint::Manifest& manifest);
 std::int64_t steps_given_up(const checkpoint::Manifest& manifest);
 /// With no manifest, only its number is known.

@@ -62,11 +62,35 @@ void collect(FileSystem& files, const Path& folder, std::vector<HeldRun>& runs) 
   }
 }
 
+/// Also notes whether the run has finished.
+std::optional<HeldRun> find_earlier_result(const Store& store, HeldRun& run) {
+  const auto newest = read_if_whole<Manifest>(store, manifest_name(run.id));
+  if (!newest) return std::nullopt;
+  const Stage stage = run.stage_of(*newest);
+  run.is_finished = stage.is_finished;
+  if (stage.is_finished || stage.given_up == 0) return std::nullopt;
+  const std::vector<SetId> saved = store.inventory().manifests;
+  for (const SetId& id : best_first({saved.begin(), saved.end()})) {
+    const auto older = read_if_whole<Manifest>(store, manifest_name(id));
+    if (!older || !run.stage_of(*older).outlives(stage)) continue;
+    HeldRun result = run;
+    result.id = id;
+    result.is_earlier_result = true;
+    return result;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
-std::vector<HeldRun> held_runs(FileSystem& files, const Path& store) {
+std::vector<HeldRun> held_runs(FileSystem& files, const Path& store, ReadStage read_stage) {
   std::vector<HeldRun> runs;
   collect(files, store, runs);
+  for (std::size_t i = read_stage == nullptr ? 0 : runs.size(); i-- > 0;) {
+    runs[i].read_stage = read_stage;
+    if (auto result = find_earlier_result(Store(files, runs[i].root), runs[i]))
+      runs.push_back(std::move(*result));
+  }
   return runs;
 }
 

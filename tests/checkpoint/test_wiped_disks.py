@@ -213,7 +213,8 @@ def test_a_copy_leaves_its_original_an_archive(tmp_path: Path, wipes_first: bool
     assert exported(tmp_path, "archive", stores="archive").min() == 40
 
 
-def test_a_stop_archives_the_earlier_passes_result(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_open", [True, False])
+def test_a_stop_archives_the_earlier_passes_result(tmp_path: Path, is_open: bool) -> None:
     program = """
     u = np.zeros((16, 32, 32))
     where = (32, 32, 32), ((16 * comm.rank, 0, 0), u.shape)
@@ -228,6 +229,12 @@ def test_a_stop_archives_the_earlier_passes_result(tmp_path: Path) -> None:
     # A rounded checkpoint makes the first pass lossy.
     start(program, tmp_path, "always", "stop", code=75)
     start(program, tmp_path, "always")
-    start(program, tmp_path, "off", "stop", "archive", code=75)
+    if is_open:
+        start(program, tmp_path, "off", "stop", "archive", code=75)
+    else:
+        (tmp_path / "archive").touch()
+        start(program, tmp_path, "off", "stop", "archive", code=70)
+        (tmp_path / "archive").unlink()
+        start(SHOTS, tmp_path, "last", code=75)
     shutil.rmtree(tmp_path / "stores")
     start(program, tmp_path, "always", "archive")

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.checkpoint.folders import fill_disks
 from tests.launch.nodes import PATIENCE_S, SBX
 from tests.support.mpirun import BUILD, PYTHON, needs_open_mpi
 
@@ -29,9 +30,25 @@ PROGRAM = """if True:
         assert first == last - 10 and (u == last).all() and (frames.read(3) == 3).all()"""
 
 
+def run_job(root: Path, ranks: int, *words: str) -> None:
+    subprocess.run([str(SBX), *f"run --machines 6 --store stores --ranks {ranks} --".split(),
+                    str(PYTHON), "-c", PROGRAM, *words], cwd=root, check=True,
+                   env=os.environ | {"PYTHONPATH": str(BUILD / "python")}, timeout=PATIENCE_S)
+
+
 @pytest.mark.parametrize("folder", ["first", "new"])
 def test_a_run_resumes_on_fewer_ranks_than_it_has_holders(tmp_path: Path, folder: str) -> None:
-    for ranks, words in ("6", ["first", "10"]), ("2", [folder, "20"]):
-        subprocess.run([str(SBX), *"run --machines 6 --store stores --ranks".split(), ranks, "--",
-                        str(PYTHON), "-c", PROGRAM, *words], cwd=tmp_path, check=True,
-                       env=os.environ | {"PYTHONPATH": str(BUILD / "python")}, timeout=PATIENCE_S)
+    run_job(tmp_path, 6, "first", "10")
+    run_job(tmp_path, 2, folder, "20")
+
+
+def test_a_full_disks_share_goes_to_the_others(tmp_path: Path, capfd: pytest.CaptureFixture[str],
+                                               monkeypatch: pytest.MonkeyPatch) -> None:
+    run_job(tmp_path, 6, "first", "10")
+    stores = sorted((tmp_path / "stores").iterdir())
+    for store in stores[:3]:
+        for piece in list(store.rglob("*-rank[345].piece")):
+            piece.unlink()
+    fill_disks(tmp_path, monkeypatch, [stores[1]], within=f"{stores[1]}/")
+    run_job(tmp_path, 3, "first", "20")
+    assert "starting incarnation" not in capfd.readouterr().err

@@ -53,20 +53,27 @@ Task<bool> fetch_from_members(Cluster& cluster, const StoresFound& seen,
     if ((store->manifests.empty() && !visited) || store->holds_run(fetch.run))
       takers.push_back(cluster.keepers()[m]);
   }
-  if (takers.empty()) co_return false;
-  fetch.shares = static_cast<int>(takers.size());
-  std::map<int, request::Fetch> asks;
-  for (; fetch.share < fetch.shares; ++fetch.share) asks[takers[fetch.share]] = fetch;
-  for (const PieceId& id : present)
-    asks[takers[Wanted::share_of(id, fetch.shares)]].present.push_back(id);
-  auto round = cluster.calls().ask_each(asks, cluster.long_deadline_s());
-  const auto replies = co_await round;
   std::int64_t files = 0;
-  for (const auto& reply : replies) {
-    if (reply.error) cluster.world().say(reply.error->what());
-    files += reply.value.files;
-    auto& witnesses = cluster.settings().far_witnesses;
-    if (!visited) witnesses = std::max(witnesses, reply.value.witnesses);
+  int dealt_to = 0;
+  // If a disk is full or fails, the pieces are dealt again among the others.
+  while (!takers.empty() && std::ssize(takers) != dealt_to) {
+    fetch.shares = dealt_to = static_cast<int>(takers.size());
+    std::map<int, request::Fetch> asks;
+    for (fetch.share = 0; fetch.share < fetch.shares; ++fetch.share)
+      asks[takers[fetch.share]] = fetch;
+    for (const PieceId& id : present)
+      asks[takers[Wanted::share_of(id, fetch.shares)]].present.push_back(id);
+    auto round = cluster.calls().ask_each(asks, cluster.long_deadline_s());
+    const auto replies = co_await round;
+    for (const auto& reply : replies) {
+      if (reply.error) {
+        cluster.world().say(reply.error->what());
+        std::erase(takers, reply.rank);
+      }
+      files += reply.value.files;
+      auto& witnesses = cluster.settings().far_witnesses;
+      if (!visited) witnesses = std::max(witnesses, reply.value.witnesses);
+    }
   }
   if (files > 0) {
     cluster.world().say(

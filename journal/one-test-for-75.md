@@ -6,7 +6,7 @@
 
 | Launcher | Who tests, and when |
 | --- | --- |
-| `sbx node` | Every member in the roll call, before an ending with 75 is proposed. The ranks only name their stores |
+| `sbx node` | Every member in the roll call, once its ranks are gone, and before an ending with 75 is proposed. The ranks only name their stores |
 | Others, with a run on all ranks | The ranks, as the run stops or asks for a second pass |
 | Others, with teams | The ranks, as they meet in `MPI_Finalize` |
 | `sbx supervise`, if the ranks have not | The supervisor, for its own host |

@@ -32,6 +32,10 @@ std::optional<HeldRun> read_run(const Store& store) {
   const auto roster = saved.empty() ? std::nullopt : newest_roster(store);
   if (!roster) return std::nullopt;
   HeldRun run{store.root(), {}, *roster, roster->archived, store.is_occupied()};
+  // A start that was killed as it began has claimed the archive too, and left no roster.
+  const Incarnation& last = run.roster.start.incarnation;
+  if (const auto owner = store.owner(); owner && owner->run() == last.run()) run.writer = *owner;
+  run.writer = std::max(run.writer, last);
   const SetId best = best_first({saved.begin(), saved.end()}).front();
   // To erase frames after the end replaces the manifest, and leaves the roster as it is.
   if (!run.was_archived() ||

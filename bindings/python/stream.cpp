@@ -33,7 +33,7 @@ Stream::Data data_of(const py::array& array) {
   Stream::Data data{
       {static_cast<const std::byte*>(array.data()), static_cast<std::size_t>(array.nbytes())},
       array.itemsize()};
-  const char kind = array.dtype().attr("isnative").cast<bool>() ? array.dtype().kind() : ' ';
+  const char kind = array.dtype().kind();
   if (kind == 'f' || kind == 'c') data.real_bytes = array.itemsize() / (kind == 'c' ? 2 : 1);
   return data;
 }
@@ -49,7 +49,10 @@ void append(PyStream& self, std::int64_t step, const py::object& given) {
 void append_field(PyStream& self, std::int64_t step, const py::object& values, const Index3& grid,
                   const PyBox& box) {
   const py::array array = dense(values);
-  const Stream::Data data = data_of(array);
+  const py::array native =
+      array.attr("astype")(array.dtype().attr("newbyteorder")("="), py::arg("copy") = false);
+  Stream::Data data = data_of(array);
+  data.native = data_of(native).bytes;
   const Box own = box_of(box);
   const py::gil_scoped_release unlocked;
   self.stream.append_field(step, data, grid, own);

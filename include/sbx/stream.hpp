@@ -49,6 +49,7 @@ class SBX_EXPORT Stream {
     std::span<const std::byte> bytes;
     std::int64_t value_bytes = 1;
     std::int64_t real_bytes = 0;  ///< 4 or 8, if the values are known to consist of such reals.
+    std::span<const std::byte> native{};  ///< Those reals, if `bytes` has another byte order.
   };
 
   /// Make it before `solve`, `begin` or `restore`. A relative `file` lies in the output folder.

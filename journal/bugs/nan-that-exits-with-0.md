@@ -8,5 +8,6 @@ So `end_step` looks after each step, and `step` as it ends the loop. If the last
 
 A model that tested this fix (windows) found what it had left out. `nan_in_counted_loop_gives_0`: `end_here` did not look. `nan_traces_with_no_finish_give_0`: that look skipped the traces. `inf_in_results_gives_0`: only images were tested for Inf.
 `nan_field_in_a_stream_gives_0`: `append_field` dropped the type of its values. It now keeps that, except in C, which gives only bytes.
+Another (late) found `big_endian_movie_of_nan`: Python skipped the other byte order. It now tests a converted copy.
 
 Tests: `tests/run/test_nan.py`. Cost: a loop on `end_step` reads its state and images once more in each step, and `keep` and `append` read their values and take a reduction. Neither was timed.

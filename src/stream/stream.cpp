@@ -14,9 +14,10 @@ Field<T> reals_of(const std::string& name, const Stream::Data& data, Box box, Ha
   if (data.real_bytes != sizeof(T)) return {.name = name, .values = {}};
   for (Index3* counts : {&box.extent, &halo.before, &halo.after})
     counts->back() *= data.value_bytes / data.real_bytes;
+  const auto bytes = data.native.empty() ? data.bytes : data.native;
   // A field's span is mutable only for a restore.
-  const std::span values(const_cast<T*>(reinterpret_cast<const T*>(data.bytes.data())),
-                         data.bytes.size() / sizeof(T));
+  const std::span values(const_cast<T*>(reinterpret_cast<const T*>(bytes.data())),
+                         bytes.size() / sizeof(T));
   return {.name = name, .values = values, .box = box, .halo = halo};
 }
 

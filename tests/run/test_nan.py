@@ -20,7 +20,8 @@ PROGRAM = """if True:
     def output(n):
         image[0, 7, 7] += term("image", n)
         frames.append(n, np.full_like(u, term("frames", n)))
-        movie.append_field(n, np.full(u.shape, complex(0, term("movie", n))), *where)
+        kind = ">c8" if "big_endian" in words else "c16"
+        movie.append_field(n, np.full(u.shape, complex(0, term("movie", n)), kind), *where)
         movie.append_field(n, np.full(u.shape, -1, np.int32), *where)
 
     with sbx.exit_on_error(), sbx.Run(comm, steps=100, checkpoint_folder=out) as run:
@@ -72,6 +73,10 @@ def test_a_counted_loop_that_ends_with_nan_fails_with_no_finish() -> None:
             image += np.nan
         run.end_here()"""
     assert "image held NaN" in mpirun([PYTHON, "-c", program], [1], 70).stderr
+
+
+def test_a_movie_in_another_byte_order_is_read_too(tmp_path: Path) -> None:
+    assert 'allow_nan("movie")' in start(tmp_path, "big_endian", "movie", code=70)
 
 
 def test_a_marker_is_declared_for_one_result_alone(tmp_path: Path) -> None:

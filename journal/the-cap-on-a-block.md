@@ -18,9 +18,14 @@ Without the quarter, a field that swings within a few steps went mostly lossless
 A sum before each exchange would be exact, but would make every step wait for all ranks. It was not built. So the cap rests on a forecast: an rms that has been steady for 32 steps, and then
 loses over 5% within seven, leaves blocks over the cap until the next sum. They are still within their declared bounds, and the tolerance does not depend on the cap.
 
+A standing wave does the same near its zeros: `standing_wave_passes_the_cap` has 19 of 1,000 exchanges over the cap, the worst at 6.6e-4. That is still open.
+We tried an exact lower bound for the 96 steps after any fall of 20%, by which each piece is taken to hold the whole field. That script then passed, and a like one still reached 2.1e-4.
+But a single mode went from 8.2 to 4.1 times fewer bytes than raw, and the sponge above from 19 to 12.
+
 ## Cost
 
 - Until the first sum is known, whole blocks go losslessly. That is one step of each start, and the next 32 have a quarter of the cap.
 - A field that fades keeps its bits, and so does a short run. `thin_fast_plate_at_a_cut`, of 600 steps, went from 29 to 23 times fewer bytes than raw.
+- A shot of 3,000 steps that had long faded went from 51 to 15 times.
 - Rough test steps between real ones had errors of 1%, and now keep the cap too. Those before the first real step and after the last have only their declared bounds.
 - Each block is measured in every fourth step, and no longer in every 32nd.

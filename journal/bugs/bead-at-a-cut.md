@@ -1,6 +1,6 @@
 # Shaped noise was priced by one lucky draw
 
-Script: `steel_bead_at_a_cut`. Found by a model that tested the fixes of 0.6 (prices). It is in 0.5 too.
+Scripts: `steel_bead_at_a_cut` and `steel_bead_in_water`. Found by a model that tested the fixes of 0.6 (prices). It is in 0.5 too.
 
 **How it showed.** `sbx-wave` ran in air with one cell of steel beside a cut. It ended with exit code 0 at 1.20 tolerances, and estimated 0.81.
 

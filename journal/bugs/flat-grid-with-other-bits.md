@@ -6,6 +6,7 @@ Script: `flat_grid_has_other_bits`. Found by a model that tested 0.5 (engine).
 
 **Cause.** Such a grid can only be cut along y, which swaps the axes. One rank did not swap them, and so multiplied the symbol's factors in another order.
 
-**Fix.** The axes of such a grid are swapped on any number of ranks. It costs nothing.
+**Fix.** Several ranks multiply them in the order of one. That takes one more product for each value of such a grid, which was not timed.
+Swapping the axes on one rank too was simpler, but changed the order of a spectrum that a store may hold.
 
 **Test.** `Fft.GivesTheBitsOfOneRank`.

@@ -13,6 +13,6 @@ A model that tested the fixes for 0.6 found that to start over can end a sound j
 So a run that is seen to read one forward run is not charged with its siblings. One that cannot start over, or has before, is refused until `SBX_ACCEPT_CHANGED_RUNS` says that it has read nothing.
 An extension is refused too (`extension_hides_corrected_forward_run`), and only numbers that the folder has count as a shot's (`stage2_outlives_stage1`).
 
-Shots with named files still start over needlessly (`corrected_shot_repeats_named_shots`). Three routes are still unseen: `ninth_stream_is_forgotten`, `image_outlives_field_in_memory` and `upgraded_image_outlives_forward_run`.
+Shots with named files still start over needlessly (`corrected_shot_repeats_named_shots`). Four routes are still unseen: `time_lapse_keeps_old_baseline`, `ninth_stream_is_forgotten`, `image_outlives_field_in_memory` and `upgraded_image_outlives_forward_run`.
 
 **Test.** `tests/run/test_outlived_results.py`: the tests of a later stage and of a later shot. **Cost.** Up to eight more outlines in a manifest, of about a kilobyte each.

@@ -55,7 +55,6 @@ class HandedBytes {
   struct Item {
     const ClientData* bytes = nullptr;
     Handed first{};
-    bool has_clear = false;
     bool follows_a_run = false;    ///< An earlier run of the process had an item of that name.
     bool follows_a_reset = false;  ///< The run of `Handed::origin` had `Handed::is_reset`.
     /// They are what this store's run left earlier in the process. It had begun with this digest.

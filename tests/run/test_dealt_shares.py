@@ -61,6 +61,19 @@ def test_equal_boxes_may_begin_with_a_term_that_depends_on_their_number(tmp_path
     assert start(planes, tmp_path, 3, "sum") == "6 6 0"
 
 
+def test_a_share_that_begins_alike_is_compared_on_other_ranks(tmp_path: Path) -> None:
+    item = """
+    total = np.full(1, float(words[1]))
+    item = dict(save=total.tobytes, clear=lambda: total.fill(0),
+                load=lambda saved: np.add(total, np.frombuffer(saved), out=total))
+    body, result = lambda n: None, lambda: total[0]"""
+    program = item + SOLVE.replace('"shot"', '"".join(words[2:])')
+    for ranks in 2, 3:
+        folders.start(program, tmp_path, "share", 5, machines=ranks)
+    edited = folders.start(program, tmp_path, "share", 7, "shot", machines=3, code=64)
+    assert "another problem" in edited.stderr
+
+
 def test_a_list_of_zeros_is_not_empty(tmp_path: Path) -> None:
     samples = """
     log = bytearray(len(u))

@@ -10,7 +10,7 @@
 | **Give new runs another fingerprint, and look for the old one first** | Chosen |
 
 Each machine looks at the folder's mark, at the store under the folder's name, and at the unfinished runs of other folders. Rank 0 also looks at the archive. The strongest tie wins, and the new fingerprint wins a draw.
-Another folder's finished run is passed over, as is one whose steps the library would not use. So the same command with a new folder repeats a result of 0.5.
+Another folder's finished run is passed over unless it is being extended, so the same command with a new folder repeats a result of 0.5.
 A disk that does not answer in 5 s counts as empty. If all do, the start is refused as another problem, or a new folder begins at step 0.
 
 A receipt of 0.5 does not say which positions its shot had, but the gather's textual header does. If that agrees, the shot is skipped, and gets a receipt with the whole request.

@@ -46,13 +46,11 @@ def test_its_result_opens_on_another_layout(release: Path, out: Path, laplacian:
     assert np.array_equal(np.load(out / "traces.npy"), np.load(release / "traces.npy"))
 
 
-@pytest.mark.parametrize("stores, mode", [("stores", "off"), ("finished", "always")])
-def test_a_new_folder_that_cannot_use_old_steps_gets_exact_positions(tmp_path: Path, stores: str,
-                                                                     mode: str) -> None:
-    shutil.unpack_archive(HERE / f"{stores}-0.3.tar.xz", tmp_path)
-    out = solve(RUN, tmp_path / "new", [1, 1], [tmp_path / "a", tmp_path / "b"], compress=mode)
+def test_a_new_folder_that_cannot_use_old_steps_gets_exact_positions(tmp_path: Path) -> None:
+    shutil.unpack_archive(HERE / "stores-0.3.tar.xz", tmp_path)
+    out = solve(RUN, tmp_path / "new", [1, 1], [tmp_path / "a", tmp_path / "b"], compress="off")
     alone = solve(RUN, tmp_path / "alone", [1, 1], compress="off")
-    assert relative_error(np.load(out / "traces.npy"), np.load(alone / "traces.npy")) < 2e-3
+    assert np.array_equal(np.load(out / "traces.npy"), np.load(alone / "traces.npy"))
 
 
 def test_a_run_of_0_5_keeps_its_stencils(tmp_path: Path) -> None:

@@ -1,6 +1,6 @@
 # A model file was presumed to fit unless a known word said otherwise
 
-Scripts: `height_of_a_sea_model_read_as_depth`, `shear_speeds_taken_for_the_model`, `model_attributes_in_other_words_ignored` and `unwritten_top_planes_pass_as_water`, found by a model that tested 0.5 (leads). One that tested the fix (gathers) found `stated_shear_speeds_run_as_sound` and `stated_geometry_in_a_description_ignored`.
+Scripts: `height_of_a_sea_model_read_as_depth`, `shear_speeds_taken_for_the_model`, `model_attributes_in_other_words_ignored` and `unwritten_top_planes_pass_as_water`, found by a model that tested 0.5 (leads). One that tested the fix (gathers) found `stated_shear_speeds_run_as_sound` and `stated_geometry_in_a_description_ignored`. Another (late) found that a title such as "Marmousi2", or an author, was then refused (`titled_model_of_0_5_refused`).
 
 **How it showed.** A sea ran upside down, shear speeds ran as sound speeds, `step_size = 10` passed on a grid of 20 m, and unwritten planes ran as water. All ended with 0.
 

@@ -162,6 +162,8 @@ READ: dict[str, tuple[Writer, Keys]] = {
     "numbered.nc": (nc(vp=("dim_9 dim_10 dim_11", V, {})), {}),
     "phony.nc": (nc(vp=("phony_dim_1 phony_dim_2 phony_dim_0", V, {})), {}),
     "acoustic.h5": (h5({"constant_density/vp": V, "@title": "A survey", "@version": 2}), {}),
+    "titled.h5": (h5({"vp": V, "@title": "Marmousi2 in 3D"}), {}),
+    "signed.h5": (h5({"velocity": V, "@author": "A. N. Other", "@history": "smoothed"}), {}),
     "band.h5": (h5({"Band1": V}, long_name="P-wave velocity"), {}),
     "sea.h5": (h5({"svp": V}, standard_name="speed_of_sound_in_sea_water"), {}),
     "long_notes.h5": (h5({"vp": V, "@history": PROSE * 20, "@blob": "Ab" * 9999 + "b" * 99999},

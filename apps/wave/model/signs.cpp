@@ -282,12 +282,13 @@ bool has_other_length(const std::string& text, const Problem& problem) {
 
 /// Prose does so by a number or by an axis. A whole list of the axes is understood.
 bool may_describe_geometry(const std::string& text, std::size_t rank) {
+  // Not the digits of a name, as in "Marmousi2" and "3D".
+  static const std::regex kNumber(R"(\b(?![123]-?[dD]\b)\d)");
   std::istringstream words(words_of(text));
   const auto axes =
       std::count_if(std::istream_iterator<std::string>(words), {},
                     [](const std::string& word) { return axis_named(word).has_value(); });
-  return text.find_first_of("0123456789") != std::string::npos ||
-         axes > std::ssize(axes_listed(text, rank));
+  return std::regex_search(text, kNumber) || axes > std::ssize(axes_listed(text, rank));
 }
 
 /// Whether the rules above have held it against the run, or it can say nothing against that.

@@ -130,7 +130,10 @@ bool is_sound_speed(const Variable& array, const Contents& contents) {
     return (&each == &array || each.shape.empty()) &&
            std::ranges::any_of(each.texts, [&](const auto& attribute) {
              const auto& [name, text] = attribute;
-             return !matches(name, "units?|coordinates|positive|Conventions|_.*|MATLAB_.*") &&
+             return !matches(
+                        name,
+                        "units?|coordinates|positive|Conventions|_.*|MATLAB_.*|history|institution|"
+                        "license|(creator|publisher|contributor|author|date)(_.*)?") &&
                     !is_plain(text);
            });
   };

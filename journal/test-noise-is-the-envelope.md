@@ -23,3 +23,6 @@ A step never gets more than an even share of the budget, so booking all of it ta
 
 `python3 -m tests.accuracy.search plates 0 16` has runs of 1,000 to 3,000 steps. With 0.5, nine had a true error over their estimate, by up to 1.26 times. Now none has.
 Together with [the cap](the-cap-on-a-block.md), ten of them send within 3% of their old bytes, and six send 1.07 to 1.64 times as many.
+
+For 500 steps of a shot on 192 x 96 x 96 by `fft`, with four ranks and a budget of 50,000 steps, 0.5 sent 43.8 times fewer bytes than raw, and 0.6 sends 46.3.
+With no cap on the link, three runs each took 5.6 to 6.3 ms a step and 6.3 to 8.4 ms. That host was loaded, and the later times include the sum of the steps.

@@ -91,6 +91,14 @@ def test_a_ranks_child_does_not_speak_for_it() -> None:
         assert result.returncode == code
 
 
+@pytest.mark.skipif(CACHE["SBX_PYTHON"] != "ON", reason="the Python package is not built")
+def test_a_later_step_of_its_script_does_not_fail_a_rank() -> None:
+    script = '"$0" -c "import sbx" && "$0" -c "import os, sbx; os._exit(0)"'
+    result = sbx("supervise", "--max-failures", 1, "--", "env", "PMI_RANK=0", "sh", "-c", script,
+                 PYTHON, env={"PYTHONPATH": f"{BUILD}/python"})
+    assert result.returncode == 0
+
+
 def test_a_launcher_that_starts_no_rank_has_not_finished_the_run(tmp_path: Path) -> None:
     skips = ["sh", "-c", '[ "$SBX_JOB_START" = 2 ] || "$@"', "sh"]
     result = sbx("supervise", "--", *skips, *MPIRUN, SOLVER, tmp_path,

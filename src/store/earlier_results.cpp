@@ -10,8 +10,13 @@ Path place_aside(const Path& archive, std::uint64_t run) {
 
 void set_aside(const Store& archive, const BranchFiles& result) {
   const Path root = place_aside(archive.root(), result.founder.run());
-  archive.branch(root, result);
-  Store(archive.files(), root, result.founder).reclaim();
+  BranchFiles pieces = result;
+  pieces.manifests.clear();
+  archive.branch(root, pieces);
+  const Store aside(archive.files(), root, result.founder);
+  aside.reclaim();
+  // A reader may look here at any time, so a manifest gets its name only once it is whole.
+  for (const auto& [name, bytes] : result.manifests) aside.put(name, result.founder.run(), bytes);
 }
 
 // A copy of such a run's folder goes on in that archive in its turn.

@@ -1,4 +1,5 @@
 """The quick part of the fault campaign. scripts/faults runs all of it."""
+import os
 from pathlib import Path
 
 import pytest
@@ -37,5 +38,6 @@ def problem(tmp_path_factory: pytest.TempPathFactory) -> Problem:
 def test_the_promises_hold(name: str, problem: Problem, tmp_path: Path) -> None:
     outcome = run_scenario(name, SEED, problem, tmp_path)
     if outcome.skipped:
+        assert "CI" not in os.environ, f"CI must run the fault tests: {outcome.skipped}"
         pytest.skip(outcome.skipped)
     assert not outcome.verdict.violations, str(outcome)

@@ -1,5 +1,6 @@
 """The manual's pages agree with the files that they describe."""
 import re
+import tomllib
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -15,13 +16,9 @@ def scripts_named(text: str) -> set[str]:
 
 
 def test_each_known_issue_has_a_script_and_a_line() -> None:
-    scripts = {case.stem for case in ROOT.glob("tests/known/cases/*.py")}
-    assert scripts_named((ROOT / "docs/known-issues.md").read_text()) == scripts
-
-
-def test_the_readme_names_each_wrong_answer() -> None:
-    assert scripts_named(section("README.md", "Known issues")) == scripts_named(
-        section("docs/known-issues.md", "An answer can be wrong"))
+    scripts = {case.stem for case in ROOT.glob("tests/known/cases/**/[!_]*.py")}
+    expected = tomllib.loads((ROOT / "tests/known/expected.toml").read_text())
+    assert scripts_named(section("README.md", "Known issues")) == scripts == set(expected)
 
 
 def test_the_tutorial_quotes_its_programs() -> None:

@@ -1,0 +1,22 @@
+# What the fixes of 0.6 cost
+
+## Step, bytes and memory
+
+`python3 -m bench fft --workloads low_contrast --rates 25 --repeats 1` ran on a quiet host with 32 cores, at cd5871bb and a0708834 in turn.
+
+| | cd5871bb | a0708834 |
+| --- | --- | --- |
+| Step, ms | 6.62, 6.27, 6.54 | 8.99, 8.63, 9.95 |
+| Raw step, ms | 66.9, 67.0, 67.1 | 67.2, 67.6, 66.9 |
+| p99 step, ms | 14.3, 14.2, 14.3 | 16.8, 15.6, 18.0 |
+| Bits a value | 0.79 | 0.85 |
+| Memory over raw's | 1.61, 1.61, 1.62 | 1.71, 1.71, 1.72 |
+| Error, as a share of its limit | 0.84 | 0.67 |
+
+That is all the fixes together. [The sum of steps](summing-every-step.md) and [exact positions](exact-positions-by-default.md) have their own figures, from a busy host.
+Both commits pass the memory factor of 1.5 on these small ranks. `lab_pencils` has not been timed.
+
+## A long run with faults
+
+A model ran `sbx-wave` at a0708834 for 50,000 steps in float64, on a basin of 32^3 cells, with two machines and three spares. It killed three ranks and two nodes.
+The job sent 30 times fewer bytes than raw. Against an uncompressed run, the worst of ten states erred by 6.9e-4, at a tolerance of 1e-3 and an estimate of 9.4e-4. The traces erred by 8.8e-5.

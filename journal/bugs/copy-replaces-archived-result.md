@@ -11,3 +11,5 @@
 **Test.** `test_a_copy_leaves_its_original_an_archive`.
 
 **Cost.** Each extension in a new folder leaves one more result in the archive. Copies with no `SBX_STORE` keep their original's id, and are not told from it.
+
+The first form of that fix wrote the manifest of the earlier result in place, which the campaign caught in `shorter_trial_kill_all/archive`. It now gets its name by a rename.

@@ -34,18 +34,20 @@ class Loudness {
     return sum;
   }
 
-  /// A sum must hold for two more periods, in which its fall may go on, or a recent one come back
-  /// and steepen. The recent low already has most of a quick swing.
+  /// A sum must hold for two more periods, in which a recent fall may come back and steepen. The
+  /// recent low already has most of a quick swing.
   void note(const Squares& total) {
     if (total[0] == 0) return;
     const double rms = std::sqrt(total[0] / total[1]);
     if (!std::isnormal(rms)) return forget();
-    recent_.push_back({rms, recent_.empty() ? kFirstFall : rms / recent_.back().rms});
+    unsteady_sums_ = std::max(unsteady_sums_ - 1, recent_.empty() ? 1 : 0);
+    if (!recent_.empty() && rms < kSwing * recent_.back().rms) unsteady_sums_ = kSumsAfterSwing;
+    recent_.push_back({rms, recent_.empty() ? kSteepFall : rms / recent_.back().rms});
     if (recent_.size() > kRecent) recent_.pop_front();
     const double fall = std::min(std::ranges::min(recent_, {}, &Sample::fall).fall, 1.0);
     const double low = std::ranges::min(recent_, {}, &Sample::rms).rms;
-    least_rms_ = std::min(rms * base::square(recent_.back().fall),
-                          low * std::max(base::square(fall * fall), kLeastOfLow));
+    least_rms_ = low * base::square(base::square(std::max(fall, kSteepFall)));
+    values_ = total[1];
   }
   void forget() {
     take();
@@ -54,6 +56,11 @@ class Loudness {
   }
   /// Until the next sum arrives. 0 if it is not known.
   [[nodiscard]] double least_rms() const { return least_rms_; }
+  /// Whether it may reach 0 before then, as that of a standing wave does. The forecast is then
+  /// void.
+  [[nodiscard]] bool may_vanish() const { return unsteady_sums_ > 0; }
+  /// What the rms is at least, if one piece has this sum of squares.
+  [[nodiscard]] double rms_by(double squares) const { return std::sqrt(squares / values_); }
 
  private:
   struct Sample {
@@ -62,12 +69,15 @@ class Loudness {
   };
 
   static constexpr std::size_t kRecent = 8;
-  static constexpr double kFirstFall = 0.7;
-  static constexpr double kLeastOfLow = 0.25;
+  static constexpr double kSteepFall = 0.7;
+  static constexpr double kSwing = 0.8;
+  static constexpr int kSumsAfterSwing = 24;
 
   std::map<std::pair<int, std::int64_t>, Squares> parts_;
   std::deque<Sample> recent_;
   double least_rms_ = 0;
+  double values_ = 1;
+  int unsteady_sums_ = 0;
 };
 
 /// A `Codec` that is also this gets its sums taken.

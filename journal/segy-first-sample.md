@@ -8,6 +8,7 @@
 | Give the delay revision 1's scalar, at byte 215 | It is right by the standard. But segyio 1.8.3, which Debian 12 has, ignores the scalar, and would begin at 13 ms |
 | Begin with a sample at time 0 | Every reader is right. But sample `n` is then no longer row `n` of `traces.npy`, and programs that rely on that are off by a step in silence |
 
-The rest stays a known issue. The textual header has the exact step.
+No file can be right for that reader. Sample `n` must be `u` after step `n`, so the first one's time is `dt_s`, and segyio 1.8.3 takes that time from one whole number of milliseconds (`open.py`).
+Resampling to begin on a whole millisecond would break the same rule as the third option. The rest stays a known issue. The textual header has the exact step.
 
 **Test.** `test_segyio_gives_the_times_of_the_samples`.

@@ -15,6 +15,6 @@ function(sbx_commands)
   target_link_libraries(sbx_cli PRIVATE ${ARG_LINK})
 endfunction()
 
-sbx_commands(SOURCES checkpoint_report.cpp events.cpp export.cpp hdf5_layout.cpp ls.cpp verify.cpp
-  LINK sbx_reader HDF5::HDF5)
+sbx_commands(SOURCES checkpoint_report.cpp events.cpp export.cpp hdf5_layout.cpp logged_saves.cpp
+  ls.cpp verify.cpp LINK sbx_reader HDF5::HDF5)
 sbx_commands(SOURCES launch_commands.cpp status.cpp LINK sbx_launch sbx_store)

@@ -19,8 +19,8 @@ void StoreArguments::add_to(CLI::App& app) {
   app.add_flag("--json", json, "Print JSON");
 }
 
-Json StoreArguments::examine_runs(const std::function<Json(const Catalog&)>& examine) const {
-  const auto runs = checkpoint::Survey(paths).select(folder);
+Json StoreArguments::examine_runs(const std::vector<checkpoint::StoredRun>& runs,
+                                  const Examine& examine) const {
   const auto has_step = [&](const auto& checkpoint) { return series::step_of(checkpoint) == step; };
   Json results = Json::array();
   for (const auto& run : runs) {
@@ -29,12 +29,12 @@ Json StoreArguments::examine_runs(const std::function<Json(const Catalog&)>& exa
     const bool is_last_hope = results.empty() && &run == &runs.back();
     if (step && !is_last_hope && std::ranges::none_of(catalog.checkpoints(), has_step)) continue;
     results.push_back({{"folder", catalog.name()}, {"stores", catalog.stores()}});
-    results.back().update(examine(catalog));
+    results.back().update(examine(run, catalog));
     // A running job may have been in the middle of a save.
     bool is_outdated = !results.back().value("ok", true) && catalog.is_outdated();
     for (int tries = 0; is_outdated && tries < kMostTries; ++tries) {
       const Catalog again(run);
-      results.back().update(examine(again));
+      results.back().update(examine(run, again));
       is_outdated = !results.back()["ok"] && again.is_outdated();
     }
   }

@@ -13,9 +13,10 @@ namespace sbx::cli {
 struct StoreArguments {
   /// Adds the stores, `--step`, `--folder` and `--json`.
   void add_to(CLI::App& app);
-  /// For each run that the arguments select, its "folder" and "stores" and what `examine` adds.
+  /// For each run that has the step, its "folder" and "stores" and what `examine` adds.
   /// One that is not "ok" is examined again if a job has changed it meanwhile.
-  Json examine_runs(const std::function<Json(const checkpoint::Catalog&)>& examine) const;
+  using Examine = std::function<Json(const checkpoint::StoredRun&, const checkpoint::Catalog&)>;
+  Json examine_runs(const std::vector<checkpoint::StoredRun>& runs, const Examine& examine) const;
 
   std::vector<checkpoint::Path> paths;
   checkpoint::Path folder;

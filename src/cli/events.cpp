@@ -17,4 +17,9 @@ std::vector<Json> events_of(const std::filesystem::path& store, std::streamoff b
   return events;
 }
 
+std::int64_t count_of(const Json& event, const char* key) {
+  const auto value = event.find(key);
+  return value != event.end() && value->is_number_integer() ? value->get<std::int64_t>() : 0;
+}
+
 }  // namespace sbx::cli

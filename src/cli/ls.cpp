@@ -61,7 +61,8 @@ void print_table(const Json& checkpoints) {
 }
 
 int list(const StoreArguments& arguments) {
-  const Json runs = arguments.examine_runs([&](const Catalog& catalog) {
+  const auto found = checkpoint::Survey(arguments.paths).select(arguments.folder);
+  const Json runs = arguments.examine_runs(found, [&](const auto&, const Catalog& catalog) {
     Json checkpoints = Json::array();
     for (const auto* checkpoint : series::select(catalog, arguments.step)) {
       checkpoints.push_back(list_one(catalog, *checkpoint));

@@ -68,11 +68,6 @@ void add_folder(const fs::path& store, Json& status) {
   for (std::string name; std::getline(names, name);) status["folder"] = name;
 }
 
-std::int64_t count_of(const Json& event, const char* key) {
-  const auto value = event.find(key);
-  return value != event.end() && value->is_number_integer() ? value->get<std::int64_t>() : 0;
-}
-
 double number_in(const Json& event, const char* key) {
   const auto value = event.find(key);
   if (value == event.end()) return 0;
@@ -170,11 +165,21 @@ void add_node(const launch::Votes& votes, bool node_alive, Json& status) {
   if (!sample.awaited.empty()) status["awaited_ranks"] = sample.awaited;
 }
 
+/// The store's votes are then of an earlier job.
+bool was_started_without_nodes(const fs::path& run) {
+  bool has_no_vote = false;
+  for (const Json& event : events_of(run, kWholeLog)) {
+    if (event["event"] == "run_started") has_no_vote = event.value("vote", Json()) == 0;
+  }
+  return has_no_vote;
+}
+
 Json status_of(const fs::path& store) {
   Json status{{"store", store.string()}, {"state", "no node"}};
   const auto [votes, node_alive] = launch::inspect_votes(store);
-  if (votes) add_node(*votes, node_alive, status);
   const fs::path run = latest_run(store);
+  if (votes && (node_alive || !was_started_without_nodes(run)))
+    add_node(*votes, node_alive, status);
   add_folder(run, status);
   add_events(run, status);
   return status;

@@ -3,11 +3,10 @@
 #include <algorithm>
 #include <memory>
 #include <set>
-#include <tuple>
 
 #include "cli/checkpoint_report.hpp"
 #include "cli/command.hpp"
-#include "cli/events.hpp"
+#include "cli/logged_saves.hpp"
 #include "series/steps.hpp"
 #include "store/store_finder.hpp"
 
@@ -18,52 +17,7 @@ using checkpoint::Catalog;
 using checkpoint::Manifest;
 using checkpoint::PieceSet;
 
-/// What one machine's log says that it was given.
-struct Share {
-  std::set<std::string> pieces;
-  std::optional<checkpoint::SetId> last_saved;
-  bool has_shed = false;  ///< It has given up its extra copies since its last save or restart.
-  /// The incarnation and step of the last try to archive, and whether it failed.
-  std::tuple<std::int64_t, std::int64_t, bool> last_drain{};
-};
-
-Share share_of(const checkpoint::Path& store) {
-  Share share;
-  for (const Json& event : events_of(store, kWholeLog)) {
-    const auto text = [&](const char* key) {
-      return event.contains(key) && event[key].is_string() ? event[key].get<std::string>() : "";
-    };
-    if (event["event"] == "copy_written" || event["event"] == "copy_linked")
-      share.pieces.insert(text("piece"));
-    if (event["event"] == "copy_shed") {
-      share.pieces.erase(text("piece"));
-      share.has_shed = true;
-    }
-    const auto number = [&](const char* key) {
-      return event.contains(key) && event[key].is_number() ? event[key].get<std::int64_t>() : 0;
-    };
-    const bool has_failed = event["event"] == "archive_failed";
-    if (has_failed || event["event"] == "checkpoint_archived")
-      share.last_drain = {number("incarnation"), number("step"), has_failed};
-    if (event.contains("checkpoint")) {
-      share.last_saved = checkpoint::parse_set_prefix(text("checkpoint"));
-      share.has_shed = false;
-    }
-  }
-  return share;
-}
-
-bool has_shed(const Catalog& catalog) {
-  return std::ranges::any_of(catalog.machines(),
-                             [](auto& root) { return share_of(root).has_shed; });
-}
-
-/// The log of a machine that has left the job ends with an older try.
-bool has_archive_failed(const Catalog& catalog) {
-  auto last = Share().last_drain;
-  for (const auto& root : catalog.machines()) last = std::max(last, share_of(root).last_drain);
-  return std::get<bool>(last);
-}
+constexpr const char* kNotSavedYet = "no checkpoint has been saved yet";
 
 Json as_json(const std::vector<Catalog::Copy>& copies) {
   Json list = Json::array();
@@ -80,7 +34,7 @@ void print_damaged(const Json& copies) {
 
 /// Reads every copy, and names each file that the given stores should have more of.
 Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint,
-                const std::optional<Share>& share) {
+                const LoggedSaves& logged, const std::optional<Share>& share) {
   Json json = describe(catalog, checkpoint);
   std::vector<Catalog::Copy> damaged = checkpoint.damaged_manifests;
   for (const char* key :
@@ -104,11 +58,11 @@ Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint,
     const int majority = machines / 2 + 1;
     note(manifest_name(checkpoint.id), checkpoint.manifest_copies, majority, false);
     for (const auto& [id, good] : checkpoint.list_copies) note(list_name(id), good, majority, true);
-    const bool is_lean = has_shed(catalog);
     std::set<std::string> read;
     for (const PieceSet& set : manifest.sets) {
-      const int saved = is_lean ? manifest.least_copies_of(set) : manifest.copies_of(set);
-      const int wanted = std::min(saved, machines);
+      const int saved = logged.has_shed ? manifest.least_copies_of(set) : manifest.copies_of(set);
+      const int wanted =
+          std::min(std::max(saved, set.is_of_series() ? 0 : logged.copies), machines);
       for (int p = 0; p < std::ssize(set.pieces); ++p) {
         const Catalog::Piece piece = catalog.read(set, p);
         const std::string name = checkpoint::piece_name({set.id, p});
@@ -134,40 +88,55 @@ Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint,
   json["damaged"] = as_json(damaged);
   json["good_copies"] = good_copies;
   json["archived"] = is_archived;
+  json["is_earlier_result"] = series::is_earlier_result(catalog, checkpoint);
   json["restorable"] = checkpoint.manifest && json["missing"].empty();
   return json;
 }
 
-/// Why the run fails, or nothing. Any damage counts. The archive must have its best checkpoint
-/// whole, and the machines theirs with all its copies. One machine, named by itself, has only a
-/// share.
-std::string fault_of(const Catalog& catalog, const Json& checkpoints,
-                     const std::optional<Share>& share, bool is_one_step) {
-  if (checkpoints.empty()) return "no checkpoint";
-  const auto first = [&](const auto& fits) {
-    const auto found = std::find_if(checkpoints.begin(), checkpoints.end(), fits);
-    return found == checkpoints.end() ? nullptr : &*found;
-  };
-  if (!catalog.damaged_records().empty() ||
-      first([](const Json& one) { return !one["damaged"].empty(); }) != nullptr) {
-    return "files are damaged";
-  }
-  // The archive's mark runs ahead of its files, and a restart from it passes that step over.
-  const Json* archived = first([](const Json& one) { return one["archived"].get<bool>(); });
-  if (archived != nullptr && !(*archived)["missing_in_archive"].empty()) {
-    return "the archive lacks files";
-  }
-  if (catalog.machines().empty()) return archived != nullptr ? "" : "no readable manifest";
-  if (archived == nullptr && catalog.has_archive() && !is_one_step) {
-    return "the archive has no checkpoint";
-  }
+/// The newest checkpoint, and a result that an unfinished pass has yet to replace.
+std::vector<Json> needed_of(const Json& checkpoints) {
+  std::vector<Json> needed;
+  std::copy_if(checkpoints.begin(), checkpoints.end(), std::back_inserter(needed),
+               [&](auto& one) { return &one == &checkpoints.front() || one["is_earlier_result"]; });
+  return needed;
+}
 
+/// It must have its best checkpoint whole, and nothing older than it was last given.
+std::string fault_of_archive(const checkpoint::StoredRun& run, const Catalog& catalog,
+                             const Json& checkpoints, const LoggedSaves& logged, bool is_one_step) {
+  Json archived = Json::array();
+  std::copy_if(checkpoints.begin(), checkpoints.end(), std::back_inserter(archived),
+               [](const Json& one) { return one["archived"].get<bool>(); });
+  for (const Json& one : needed_of(archived)) {
+    if (!one["missing_in_archive"].empty()) return "the archive lacks files";
+  }
+  if (!run.lost_archive.empty() && logged.archived_step)
+    return fmt::format("its archive is gone from {}", run.lost_archive.string());
+  if (archived.empty() && catalog.machines().empty()) return "no readable manifest";
+  if (is_one_step || !catalog.has_archive()) return "";
+  if (archived.empty()) return "the archive has no checkpoint";
+
+  const auto best = std::ranges::find_if(
+      catalog.checkpoints(), [](const auto& one) { return one.manifest_copies.archived > 0; });
+  // The archive's own mark runs ahead of its files, and a restart from it passes that step over.
+  if (const auto marked = catalog.marked();
+      catalog.machines().empty() && marked && marked->step > best->id.step)
+    return "the output folder tells of a later save than the archive has. Only the machines hold "
+           "it";
+  if (logged.archived_step > best->id.step) return "the archive has lost its last checkpoint";
+  // An archive lags while it is written, but one whose last copy failed may never catch up.
+  return best != catalog.checkpoints().begin() && logged.has_archive_failed
+             ? "the archive is behind, and the last copy to it failed"
+             : "";
+}
+
+/// They must have all their copies. One machine, named by itself, has only a share.
+std::string fault_of_machines(const Catalog& catalog, const Json& checkpoints,
+                              const std::optional<Share>& share, bool is_one_step) {
   const Json& newest = checkpoints.front();
   if (!newest.contains("machines")) return "no readable manifest";
-  // An archive lags while it is written, but one whose last copy failed may never catch up.
-  if (archived != nullptr && archived != &newest && has_archive_failed(catalog))
-    return "the archive is behind, and the last copy to it failed";
-  if (share && newest["machines"].size() > 1) {
+  const bool is_share = share && newest["machines"].size() > 1;
+  if (is_share) {
     if (!share->last_saved) return "its log names no save, so what it should hold is not known";
     const auto is_no_older = [&](const auto& one) {
       return one.id == share->last_saved || (one.manifest && one.id > share->last_saved);
@@ -175,10 +144,30 @@ std::string fault_of(const Catalog& catalog, const Json& checkpoints,
     if (!is_one_step && std::ranges::none_of(catalog.checkpoints(), is_no_older)) {
       return "the manifest of its last save is not here";
     }
-    return newest["missing_here"].empty() ? "" : "pieces that were written here are gone";
   }
-  if (!newest["restorable"] || !newest["missing_of_series"].empty()) return "files are missing";
-  return newest["short_of_copies"].empty() ? "" : "too few copies";
+  for (const Json& one : needed_of(checkpoints)) {
+    if (is_share && !one["missing_here"].empty()) return "pieces that were written here are gone";
+    if (is_share) continue;
+    if (!one["restorable"] || !one["missing_of_series"].empty()) return "files are missing";
+    if (!one["short_of_copies"].empty()) return "too few copies";
+  }
+  return "";
+}
+
+/// Why the run fails, or nothing. Any damage counts.
+std::string fault_of(const checkpoint::StoredRun& run, const Catalog& catalog,
+                     const Json& checkpoints, const LoggedSaves& logged,
+                     const std::optional<Share>& share, bool is_one_step) {
+  if (checkpoints.empty())
+    return logged.has_started && !logged.has_saved ? kNotSavedYet : "no checkpoint";
+  if (!catalog.damaged_records().empty() ||
+      std::any_of(checkpoints.begin(), checkpoints.end(),
+                  [](auto& one) { return !one["damaged"].empty(); })) {
+    return "files are damaged";
+  }
+  std::string fault = fault_of_archive(run, catalog, checkpoints, logged, is_one_step);
+  if (!fault.empty() || catalog.machines().empty()) return fault;
+  return fault_of_machines(catalog, checkpoints, share, is_one_step);
 }
 
 void print_one(const Json& checkpoint) {
@@ -208,18 +197,35 @@ void print_one(const Json& checkpoint) {
   print_damaged(checkpoint["damaged"]);
 }
 
-Json verify_run(const StoreArguments& arguments, const Catalog& catalog) {
-  const checkpoint::Path& path = arguments.paths.front();
-  const bool named_one_store =
-      arguments.paths.size() == 1 &&
-      (exists(path / checkpoint::kCheckpointsFolder) || exists(path / checkpoint::kRunsFolder));
+/// Whether all that the user named is this machine's store.
+bool is_named_alone(const StoreArguments& arguments, const checkpoint::Path& store) {
+  const checkpoint::Path named = canonical(arguments.paths.front());
+  return arguments.paths.size() == 1 &&
+         (store == named ||
+          store.parent_path() == weakly_canonical(named / checkpoint::kRunsFolder));
+}
+
+Json verify_run(const StoreArguments& arguments, const checkpoint::StoredRun& run,
+                const Catalog& catalog) {
   std::optional<Share> share;
-  if (named_one_store && catalog.machines().size() == 1) share = share_of(catalog.machines()[0]);
+  if (catalog.machines().size() == 1 && is_named_alone(arguments, catalog.machines()[0]))
+    share = share_of(catalog.machines()[0]);
+  const LoggedSaves logged(catalog.machines());
   Json checkpoints = Json::array();
   for (const auto* checkpoint : series::select(catalog, arguments.step)) {
-    checkpoints.push_back(verify_one(catalog, *checkpoint, share));
+    checkpoints.push_back(verify_one(catalog, *checkpoint, logged, share));
   }
-  const std::string fault = fault_of(catalog, checkpoints, share, arguments.step.has_value());
+  std::string fault =
+      fault_of(run, catalog, checkpoints, logged, share, arguments.step.has_value());
+  for (const checkpoint::Path& backup : run.backups) {
+    StoreArguments alone;
+    alone.paths = {backup};
+    checkpoint::StoredRun store;
+    store.roles[backup] = checkpoint::Role::machine;
+    store.places = {backup};
+    const std::string own = verify_run(alone, store, Catalog(store))["fault"];
+    if (fault.empty() && !own.empty()) fault = fmt::format("in {}, {}", backup.string(), own);
+  }
   return {{"ok", fault.empty()},
           {"fault", fault},
           {"damaged", as_json(catalog.damaged_records())},
@@ -227,7 +233,16 @@ Json verify_run(const StoreArguments& arguments, const Catalog& catalog) {
 }
 
 int verify(const StoreArguments& arguments) {
-  const Json runs = arguments.examine_runs(std::bind_front(verify_run, arguments));
+  Json runs = arguments.examine_runs(
+      checkpoint::Survey(arguments.paths).select_with_copies(arguments.folder),
+      std::bind_front(verify_run, arguments));
+  // A survey's newest shot has nothing to lose yet.
+  if (std::any_of(runs.begin(), runs.end(),
+                  [](auto& run) { return run["fault"] != kNotSavedYet; })) {
+    for (Json& run : runs) {
+      if (run["fault"] == kNotSavedYet) run.update({{"ok", true}, {"fault", ""}});
+    }
+  }
   const auto failed =
       std::count_if(runs.begin(), runs.end(), [](const Json& run) { return !run["ok"]; });
   if (arguments.json) {
@@ -239,6 +254,7 @@ int verify(const StoreArguments& arguments) {
   for (const Json& run : runs) {
     fmt::print("run {}\n", run["folder"].get<std::string>());
     print_damaged(run["damaged"]);
+    if (run["ok"] && run["checkpoints"].empty()) fmt::print("{}\n", kNotSavedYet);
     for (const Json& checkpoint : run["checkpoints"]) print_one(checkpoint);
     fmt::print("{}\n", run["ok"] ? "ok" : "FAILED: " + run["fault"].get<std::string>());
   }

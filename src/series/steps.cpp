@@ -17,6 +17,13 @@ checkpoint::Stage stage_of(const checkpoint::Manifest& manifest) {
   return run::read_stage(manifest.id().step, manifest.summary.ledger);
 }
 
+checkpoint::Stage newest_stage(const Catalog& catalog) {
+  for (const auto& one : catalog.checkpoints()) {
+    if (one.manifest) return stage_of(*one.manifest);
+  }
+  return {};
+}
+
 }  // namespace
 
 std::int64_t steps_given_up(const checkpoint::Manifest& manifest) {
@@ -46,15 +53,14 @@ std::vector<const Catalog::Checkpoint*> select(const Catalog& catalog,
   return chosen;
 }
 
+bool is_earlier_result(const Catalog& catalog, const Catalog::Checkpoint& checkpoint) {
+  return checkpoint.manifest && stage_of(*checkpoint.manifest).outlives(newest_stage(catalog));
+}
+
 std::vector<const Catalog::Checkpoint*> select_results(const Catalog& catalog,
                                                        std::optional<std::int64_t> step) {
-  const auto& all = catalog.checkpoints();
-  const auto newest =
-      std::ranges::find_if(all, [](const auto& one) { return one.manifest.has_value(); });
-  const auto now = newest == all.end() ? checkpoint::Stage{} : stage_of(newest->manifest.value());
-  const auto is_result = [&](const Catalog::Checkpoint* one) {
-    return one->manifest && stage_of(*one->manifest).outlives(now);
-  };
+  const auto now = newest_stage(catalog);
+  const auto is_result = [&](const auto* one) { return is_earlier_result(catalog, *one); };
   auto chosen = select(catalog, step);
   std::erase_if(chosen, [&](const Catalog::Checkpoint* one) {
     return one->manifest && one->id.step <= now.given_up &&

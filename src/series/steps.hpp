@@ -21,8 +21,11 @@ std::int64_t step_of(const checkpoint::Catalog::Checkpoint& checkpoint);
 /// Throws `Exit::bad_input` if none does.
 std::vector<const checkpoint::Catalog::Checkpoint*> select(const checkpoint::Catalog& catalog,
                                                            std::optional<std::int64_t> step);
-/// The same for reading results. A pass that a later checkpoint has given up has none, unless it
-/// had finished and the later one has not. That result comes first if they are of different
+/// Whether it is a finished result that stays until the present pass ends.
+bool is_earlier_result(const checkpoint::Catalog& catalog,
+                       const checkpoint::Catalog::Checkpoint& checkpoint);
+/// As `select`, for reading results. A pass that a later checkpoint has given up has none, unless
+/// it had finished and the later one has not. That result comes first if they are of different
 /// requests.
 std::vector<const checkpoint::Catalog::Checkpoint*> select_results(
     const checkpoint::Catalog& catalog, std::optional<std::int64_t> step);

@@ -13,6 +13,10 @@ namespace sbx::checkpoint {
 Catalog::Catalog(const StoredRun& run) : name_(run.name()) {
   std::map<SetId, Checkpoint> found;
   for (const auto& [root, role] : run.roles) add_store(root, role, found);
+  for (const Path& root : run.backups) {
+    const Inventory inventory = Store(*files_, root).inventory();
+    add_files({.store = root, .name = {}, .is_backup = true}, inventory, found);
+  }
   for (const SetId& id : holdings_.candidates()) {
     if (found.contains(id)) checkpoints_.emplace_back(std::move(found[id])).id = id;
   }
@@ -73,11 +77,18 @@ void Catalog::add_store(const Path& root, Role role, std::map<SetId, Checkpoint>
       machine_count_ = static_cast<int>(roster->groups.at(0).size());
     }
   }
-  for (const PieceId& id : inventory.pieces)
-    pieces_[id].push_back({root, piece_name(id), is_archive});
-  for (const SetId& id : inventory.lists) lists_[id].push_back({root, list_name(id), is_archive});
+  add_files({root, {}, is_archive}, inventory, found);
+}
+
+void Catalog::add_files(const Copy& place, const Inventory& inventory,
+                        std::map<SetId, Checkpoint>& found) {
+  const auto named = [&](const std::string& name) {
+    return Copy{place.store, name, place.is_archived, place.is_backup};
+  };
+  for (const PieceId& id : inventory.pieces) pieces_[id].push_back(named(piece_name(id)));
+  for (const SetId& id : inventory.lists) lists_[id].push_back(named(list_name(id)));
   for (const SetId& id : inventory.manifests) {
-    const Copy copy{root, manifest_name(id), is_archive};
+    const Copy copy = named(manifest_name(id));
     const auto bytes = read_file(copy, kMostRecordBytes);
     if (!bytes) continue;
     if (auto manifest = unseal_if_whole<Manifest>(*bytes); manifest && manifest->id() == id) {
@@ -93,10 +104,16 @@ std::optional<Buffer> Catalog::read_file(const Copy& copy, std::int64_t most_byt
   try {
     return Store(*files_, copy.store).read(copy.name, 0, most_bytes);
   } catch (const std::system_error& error) {
-    if (is_gone(error.code())) return std::nullopt;
-    if (error.code() == std::errc::io_error) return Buffer();
-    throw;
+    return is_gone(error.code()) ? std::nullopt : std::optional(Buffer());
   }
+}
+
+std::optional<SetId> Catalog::marked() const {
+  std::set<SetId> marks;
+  for (const Inventory& out : holdings_.outs) {
+    if (out.mark) marks.insert(out.mark->saved);
+  }
+  return marks.empty() ? std::nullopt : std::optional(best_first(marks).front());
 }
 
 bool Catalog::is_outdated() const {

@@ -23,14 +23,19 @@ class Catalog {
     Path store;
     std::string name;
     bool is_archived = false;
+    bool is_backup = false;  ///< It can be read, but is no further copy.
   };
   /// The copies of one file.
   struct Count {
     int on_machines = 0;
     int archived = 0;
+    int in_backups = 0;
 
-    void add(const Copy& copy) { ++(copy.is_archived ? archived : on_machines); }
-    int total() const { return on_machines + archived; }
+    void add(const Copy& copy) {
+      int& outside_archive = copy.is_backup ? in_backups : on_machines;
+      ++(copy.is_archived ? archived : outside_archive);
+    }
+    int total() const { return on_machines + archived + in_backups; }
   };
   struct Checkpoint {
     SetId id;
@@ -59,6 +64,8 @@ class Catalog {
   const std::vector<Checkpoint>& checkpoints() const { return checkpoints_; }
   const std::vector<Path>& machines() const { return machines_; }
   bool has_archive() const { return holdings_.archive.has_value(); }
+  /// The furthest checkpoint that an output folder's mark names.
+  std::optional<SetId> marked() const;
   /// Rosters and marks.
   const std::vector<Copy>& damaged_records() const { return damaged_records_; }
   /// How many machines the run last had, if a roster says.
@@ -82,8 +89,9 @@ class Catalog {
 
  private:
   void add_store(const Path& root, Role role, std::map<SetId, Checkpoint>& found);
+  void add_files(const Copy& place, const Inventory& inventory, std::map<SetId, Checkpoint>& found);
   void add_parts(Checkpoint& checkpoint) const;
-  /// Nothing if a running job has deleted it meanwhile.
+  /// Nothing if a running job has deleted it meanwhile. Empty if it cannot be read.
   std::optional<Buffer> read_file(const Copy& copy, std::int64_t most_bytes) const;
 
   std::unique_ptr<FileSystem> files_ = posix_file_system();

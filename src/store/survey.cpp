@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <fstream>
@@ -11,6 +10,7 @@
 
 #include "sbx/error.hpp"
 #include "store/earlier_results.hpp"
+#include "store/held_runs.hpp"
 #include "store/reassignment.hpp"
 #include "store/store_finder.hpp"
 
@@ -26,6 +26,10 @@ Error no_store(const Path& path) {
 bool has(const Path& folder, const char* name) {
   std::error_code ignored;
   return fs::exists(folder / name, ignored);
+}
+
+bool lies_in(const Path& path, const Path& folder) {
+  return std::ranges::mismatch(folder, path).in1 == folder.end();
 }
 
 std::vector<Path> entries_of(const Path& folder) {
@@ -59,8 +63,7 @@ void find_stores(const Path& folder, const char* marker, std::set<Path>& visited
     const std::string name = inner.filename();
     // A link to a folder above would bring in every run there is.
     const Path target = fs::is_symlink(inner, ignored) ? fs::canonical(inner, ignored) : inner;
-    const bool leads_up = std::ranges::mismatch(target, real).in1 == target.end();
-    if (name == "lost+found" || parse_folder_name(name) || leads_up) continue;
+    if (name == "lost+found" || parse_folder_name(name) || lies_in(real, target)) continue;
     if (name == kEarlierFolder && found.contains(real)) continue;
     find_stores(inner, marker, visited, found);
   }
@@ -76,6 +79,10 @@ struct Found {
   Path home;            ///< The folder around it, or around the machine's store that it lies in.
   std::string machine;  ///< The same for a store and its backup. Empty if it is not known.
   std::int64_t reach = -1;  ///< The step of its furthest manifest.
+  SetId newest;             ///< Of its manifests. An array that is kept after the end adds one.
+  Incarnation owner;
+  Path archive;  ///< As its roster names it.
+  std::set<Path> backups;
 
   bool is_shared() const { return root.parent_path().filename() == kRunsFolder; }
 };
@@ -91,7 +98,11 @@ Found examine(FileSystem& files, const Path& root) {
   for (const SetId& id : inventory.manifests) {
     found.ids.insert(id.incarnation.run());
     found.reach = std::max(found.reach, id.step);
+    found.newest = std::max(found.newest, id);
   }
+  found.owner = inventory.owner;
+  if (const auto roster = read_if_whole<Roster>(store, kRosterName))
+    found.archive = roster->archive.empty() ? roster->archived_in : roster->archive;
   for (const PieceId& id : inventory.pieces) found.writers.insert(id.set.incarnation.run());
   std::istringstream folders(store.folders());
   for (std::string line; std::getline(folders, line);) found.folders.insert(line);
@@ -151,24 +162,54 @@ std::string log_of(const Found& store) {
   return text.str();
 }
 
-/// When it was last claimed, or copied. No copy can keep this time.
-std::pair<std::int64_t, std::int64_t> changed_at(const Found& store) {
-  struct stat status {};
-  ::stat((store.root / kCheckpointsFolder).c_str(), &status);
-  return {status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
-}
-
-/// Such as `store.bak`, which lies beside its original and has not been run since.
+/// Such as `store.bak`, which lies beside its original and has not been run since. Nothing tells
+/// which of two with the same log is the original.
 bool is_backup_of(const Found& store, const Found& original) {
   if (store.machine.empty() || store.machine != original.machine || store.home != original.home)
     return false;
   const std::string own = log_of(store);
   const std::string other = log_of(original);
   if (own != other) return other.starts_with(own);
-  const std::string name = store.root.filename();
-  const std::string other_name = original.root.filename();
-  if (name.starts_with(other_name) || other_name.starts_with(name)) return name > other_name;
-  return std::pair(changed_at(store), name) > std::pair(changed_at(original), other_name);
+  return store.root > original.root;
+}
+
+/// A backup that was put on another machine begins with the same log. But once a start has used
+/// both stores, their logs part.
+void tell_machines_apart(Group& group) {
+  std::map<std::string, Group> by_machine;
+  for (const Found& store : group) {
+    if (!store.machine.empty()) by_machine[store.machine].push_back(store);
+  }
+  for (Found& store : group) {
+    const Group& twins = by_machine[store.machine];
+    if (twins.size() < 2) continue;
+    const std::string own = log_of(store);
+    std::size_t parting = 0;
+    for (const Found& twin : twins) {
+      if (twin.owner != store.owner) continue;
+      const std::string other = log_of(twin);
+      const auto at = std::ranges::mismatch(own, other);
+      if (at.in1 != own.end() && at.in2 != other.end())
+        parting = std::max<std::size_t>(parting, at.in1 - own.begin() + 1);
+    }
+    if (parting > 0) store.machine = own.substr(0, parting);
+  }
+}
+
+/// Of one machine's stores, those that are no backups, each with its own backups.
+Group originals_of(const Group& twins) {
+  Group originals;
+  for (const Found& store : twins) {
+    const auto is_its_original = [&](const Found& other) {
+      return &other != &store && is_backup_of(store, other);
+    };
+    if (std::ranges::any_of(twins, is_its_original)) continue;
+    Found& original = originals.emplace_back(store);
+    for (const Found& other : twins) {
+      if (&other != &store && is_backup_of(other, store)) original.backups.insert(other.root);
+    }
+  }
+  return originals;
 }
 
 /// How alike two stores' paths are: from the start, and then in their last names.
@@ -208,24 +249,19 @@ std::vector<Group> split_copies(Group group) {
   const auto unknown = std::ranges::count(group, std::optional<Role>(), &Found::role);
   for (Found& store : group)
     store.role = store.role.value_or(unknown == 1 ? Role::archive : Role::machine);
-  std::ranges::sort(group, {}, [](const Found& store) {
-    return std::tuple(store.role, -store.reach, store.root);
+  std::ranges::sort(group, [](const Found& a, const Found& b) {
+    return std::tie(a.role, b.reach, b.newest, a.root) <
+           std::tie(b.role, a.reach, a.newest, b.root);
   });
+  tell_machines_apart(group);
   std::map<std::string, Group> by_machine;
   for (const Found& store : group) {
     if (store.role == Role::machine)
       by_machine[store.machine.empty() ? store.root.string() : store.machine].push_back(store);
   }
   std::vector<Group> machines;
-  for (const auto& entry : by_machine) {
-    const Group& twins = entry.second;
-    std::ranges::copy_if(twins, std::back_inserter(machines.emplace_back()),
-                         [&](const Found& store) {
-                           return std::ranges::none_of(twins, [&](const Found& other) {
-                             return &other != &store && is_backup_of(store, other);
-                           });
-                         });
-  }
+  machines.reserve(by_machine.size());
+  for (const auto& entry : by_machine) machines.push_back(originals_of(entry.second));
   std::vector<Group> parts = deal_out(std::move(machines));
 
   const bool has_copies =
@@ -251,6 +287,7 @@ void add(StoredRun& run, const Found& store) {
   run.ids.insert(store.ids.begin(), store.ids.end());
   run.writers.insert(store.writers.begin(), store.writers.end());
   run.reach = std::max(run.reach, store.reach);
+  run.backups.insert(store.backups.begin(), store.backups.end());
   run.folders.insert(store.folders.begin(), store.folders.end());
   if (store.is_shared()) {
     run.places.insert(store.root.filename());
@@ -277,6 +314,20 @@ void place_blank(const Found& store, std::vector<StoredRun>& runs) {
   }
 }
 
+Path lost_archive(const Group& group, const std::vector<Path>& searched) {
+  const auto may_be_archive = [](auto& one) {
+    return one.role.value_or(Role::archive) == Role::archive;
+  };
+  const auto by_last_start = [](auto& one) { return std::pair(one.owner, one.archive); };
+  const Path named = std::ranges::max_element(group, {}, by_last_start)->archive;
+  if (named.empty() || std::ranges::any_of(group, may_be_archive)) return {};
+  std::error_code ignored;
+  const Path archive = fs::weakly_canonical(named, ignored);
+  const auto has_it = [&](const Path& path) { return lies_in(archive, fs::canonical(path)); };
+  return std::ranges::any_of(searched, has_it) && !has(archive, kCheckpointsFolder) ? archive
+                                                                                    : Path();
+}
+
 std::string names_of(const std::vector<StoredRun>& runs) {
   constexpr std::size_t kMostShown = 8;
   std::vector<std::string> names;
@@ -299,6 +350,10 @@ std::string head_of_log(const Path& root) {
   return {};
 }
 
+bool StoredRun::has(Role role) const {
+  return std::ranges::any_of(roles, [&](const auto& store) { return store.second == role; });
+}
+
 Survey::Survey(const std::vector<Path>& paths, const char* marker) : paths_(paths) {
   if (paths.empty()) throw Error(Exit::bad_input, "no store was given");
   std::set<Path> visited;
@@ -311,8 +366,10 @@ Survey::Survey(const std::vector<Path>& paths, const char* marker) : paths_(path
   Group stores;
   for (const Path& root : roots) stores.push_back(examine(*files, root));
   for (Group& group : group_by_id(stores)) {
+    const Path archive = lost_archive(group, paths);
     for (const Group& part : split_copies(std::move(group))) {
       StoredRun& run = runs_.emplace_back();
+      run.lost_archive = archive;
       for (const Found& store : part) add(run, store);
     }
   }
@@ -357,15 +414,21 @@ std::vector<StoredRun> Survey::of_folder(const Path& folder) const {
   const std::string ending = '/' + (folder / "").lexically_normal().parent_path().string();
   const auto ends_so = [&](const Path& name) { return ('/' + name.string()).ends_with(ending); };
   if (narrow([&](const StoredRun& run) { return run.stores.contains(out); }) ||
-      narrow_by_name([&](const Path& name) { return name == whole || name == real; }) || mark ||
-      narrow_by_name(ends_so)) {
+      narrow_by_name([&](const Path& name) { return name == whole || name == real; }) || mark) {
     return found;
+  }
+  if (narrow_by_name(ends_so)) {
+    // Of the runs that have had one folder in turn, its mark names the present one.
+    const Path name = found.front().name();
+    const bool is_one_folder =
+        std::ranges::count(found, name, &StoredRun::name) == std::ssize(found);
+    auto present =
+        found.size() > 1 && is_one_folder && name.is_absolute() ? of_folder(name) : found;
+    return present.empty() ? found : present;
   }
   // A run of a client that gave no checkpoint folder may have its other outputs anywhere.
   const bool may_be_any = runs_.size() == 1 && runs_[0].folders.empty() && fs::is_directory(real);
-  const auto is_machine = [](const auto& store) { return store.second == Role::machine; };
-  return may_be_any && !has(real, kCheckpointsFolder) &&
-                 std::ranges::any_of(runs_[0].roles, is_machine)
+  return may_be_any && !has(real, kCheckpointsFolder) && runs_[0].has(Role::machine)
              ? found
              : std::vector<StoredRun>();
 }
@@ -377,6 +440,19 @@ std::vector<StoredRun> Survey::select(const Path& folder) const {
   throw Error(Exit::bad_input,
               fmt::format("these stores hold no run with the output folder {}. They hold: {}",
                           folder.string(), names_of(runs_)));
+}
+
+std::vector<StoredRun> Survey::select_with_copies(const Path& folder) const {
+  const auto named = select(folder);
+  if (folder.empty()) return runs_;
+  std::vector<StoredRun> all;
+  std::ranges::copy_if(runs_, std::back_inserter(all), [&](const StoredRun& run) {
+    return std::ranges::any_of(named, [&](const StoredRun& one) {
+      return run.stores == one.stores ||
+             (one.has(Role::out) && !run.has(Role::out) && share(run.ids, one.ids));
+    });
+  });
+  return all;
 }
 
 StoredRun Survey::only(const Path& folder) const {

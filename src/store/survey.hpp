@@ -26,7 +26,12 @@ struct StoredRun {
   std::set<std::uint64_t>
       writers;              ///< The same for its pieces. A branch has some of its original's.
   std::int64_t reach = -1;  ///< The step of its furthest manifest.
+  /// Second stores of its machines. They add no copies, but any may be the one that a job will use.
+  std::set<Path> backups;
+  /// Where its rosters say that its archive is, if that place was searched and has none.
+  Path lost_archive;
 
+  bool has(Role role) const;
   /// What to call it, and to give `--folder`.
   const Path& name() const { return *(folders.empty() ? places : folders).begin(); }
 };
@@ -48,7 +53,9 @@ class Survey {
   std::vector<StoredRun> of_folder(const Path& folder) const;
   /// The same, or all if `folder` is empty. Throws `Exit::bad_input` if there is none.
   std::vector<StoredRun> select(const Path& folder) const;
-  /// The same, but it also throws if there are several.
+  /// The same, and those copies of them that have no output folder of their own.
+  std::vector<StoredRun> select_with_copies(const Path& folder) const;
+  /// As `select`, but it also throws if there are several.
   StoredRun only(const Path& folder) const;
 
  private:

@@ -236,5 +236,9 @@ def test_a_stop_archives_the_earlier_passes_result(tmp_path: Path, is_open: bool
         start(program, tmp_path, "off", "stop", "archive", code=70)
         (tmp_path / "archive").unlink()
         start(SHOTS, tmp_path, "last", code=75)
+    sbx("verify", tmp_path / "stores")
+    for piece in tmp_path.glob("stores/*/checkpoints/*/*-step60-rank1.piece"):
+        piece.unlink()
+    assert "files are missing" in sbx("verify", tmp_path / "stores", code=1)
     shutil.rmtree(tmp_path / "stores")
     start(program, tmp_path, "always", "archive")

@@ -1,0 +1,115 @@
+"""`verify` reads every store that it is given, and passes no run that has lost something."""
+import shutil
+import subprocess
+from pathlib import Path
+
+from tests.checkpoint.test_readers import exported_step, made, sbx, site, stores_in
+from tests.wave import solver
+
+__all__ = ["made", "site"]
+
+
+def solve(site: Path, out: str, stores: str, machines: int = 3, **keys: object) -> None:
+    solver.solve(site / "run.toml", site / out, [1] * machines, stores_in(site / stores), **keys)
+
+
+def cut_pieces(folder: Path) -> None:
+    for piece in folder.glob("**/*.piece"):
+        piece.write_bytes(b"cut")
+
+
+def test_a_store_that_was_restored_from_beside_it_is_read(site: Path) -> None:
+    shutil.move("local/m0", "local/backup")
+    shutil.copytree("local/backup", "local/m0")
+    sbx("verify", "local")
+    cut_pieces(site / "local/m0")
+    sbx("verify", "local", code=1)
+
+
+def test_a_folders_copies_are_all_read(site: Path) -> None:
+    shutil.copytree("local", "backup")
+    shutil.copytree("out/archive", "out/2027")
+    sbx("verify", ".", "--folder", "out")
+    cut_pieces(site / "local")
+    sbx("verify", ".", "--folder", "out", code=1)
+    cut_pieces(site / "out/archive")
+    sbx("verify", "out", "--folder", "out", code=1)
+
+
+def test_a_folder_called_runs_is_no_machines_store(site: Path) -> None:
+    shutil.copytree("local/m0", "project/runs/shot/m0")
+    sbx("verify", "project/runs/shot/m0")
+    sbx("verify", "project", code=1)
+
+
+def test_an_archive_must_still_have_what_it_was_given(site: Path) -> None:
+    archive = site / "lab/archive"
+    solve(site, "shot", "lab/stores", steps=10, archive=str(archive))
+    shutil.copytree(archive, "old")
+    solve(site, "shot", "lab/stores", steps=20, archive=str(archive))
+    sbx("verify", "lab")
+    sbx("verify", "shot", archive)
+    assert "later save" in sbx("verify", "shot", "old", code=1)["fault"]
+    assert "lost its last" in sbx("verify", "lab/stores", "old", code=1)["fault"]
+    shutil.rmtree(archive)
+    assert "is gone" in sbx("verify", "lab", code=1)["fault"]
+    sbx("verify", "lab/stores")
+
+
+def test_copies_that_were_raised_stay_raised(site: Path) -> None:
+    for copies in 1, 2:
+        solve(site, "shot", "stores", steps=10, snapshot_every_steps=0, checkpoint_copies=copies)
+    sbx("verify", "stores")
+    shutil.rmtree("stores/m1")
+    assert sbx("verify", "stores", code=1)["fault"] == "too few copies"
+
+
+def test_a_backup_that_became_a_machine_is_one(site: Path) -> None:
+    solve(site, "shot", "stores", steps=10)
+    shutil.copytree("stores/m2", "stores/m3")
+    solve(site, "shot", "stores", machines=4, steps=20)
+    assert len(sbx("verify", "stores")["stores"]) == 4
+    assert exported_step("stores") == 20
+
+
+def test_a_folders_last_name_picks_its_present_run(site: Path) -> None:
+    solve(site, "survey/shot", "stores", steps=20)
+    shutil.rmtree("survey/shot")
+    solve(site, "survey/shot", "stores", steps=10)
+    assert exported_step("stores", "--folder", "shot") == 10
+
+
+def test_a_copy_that_cannot_be_read_is_damaged(site: Path) -> None:
+    for piece in list(site.glob("local/m0/**/*.piece")):
+        piece.unlink()
+        piece.symlink_to(piece.name)
+    assert exported_step("local") == 20
+    assert sbx("verify", "local", code=1)["fault"] == "files are damaged"
+
+
+def test_a_shot_that_has_not_saved_yet_fails_no_survey(site: Path) -> None:
+    solve(site, "new", "local", steps=5, snapshot_every_steps=0, checkpoint_every_steps=0)
+    assert len(sbx("verify", "local")["runs"]) == 2
+    sbx("verify", "local", "--folder", "new", code=1)
+
+
+def test_a_pass_with_checkpoints_off_replaces_the_stored_result(site: Path) -> None:
+    def result(out: str, **keys: object) -> bytes:
+        solve(site, out, f"of-{out}", 3, **keys)
+        exported_step(f"of-{out}")
+        return Path("exported.npy").read_bytes()
+
+    solver.write_run(site, solver.small_shot(grid=[32, 24, 24]))
+    exact = result("exact", checkpoint_every_steps=200)
+    assert result("shot", checkpoint_every_steps=200, compress="always", tolerance=0.02) != exact
+    assert result("shot") == exact
+
+
+def test_status_forgets_the_nodes_of_an_earlier_job(site: Path) -> None:
+    subprocess.run(["sbx", "run", "--machines=1", "--ranks=1", "--store=stores", "--", "sbx-wave",
+                    "run.toml", "--out=shot", "--set=checkpoint_copies=1", "--set=steps=10"],
+                   check=True, stdin=subprocess.DEVNULL)
+    assert sbx("status", "stores")[0]["state"] == "finished"
+    solver.solve(site / "run.toml", site / "shot", [1], [site / "stores/machine0"], steps=20,
+                 checkpoint_copies=1)
+    assert sbx("status", "stores")[0]["state"] == "no node"

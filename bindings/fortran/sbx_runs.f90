@@ -7,6 +7,7 @@ module sbx_runs
   private
   public :: sbx_run, sbx_plan, sbx_box, sbx_array, sbx_field
   public :: sbx_join_job, sbx_tend_stores, sbx_version, sbx_error_message, callbacks_of
+  public :: sbx_assign_archives
 
   ! Describes an array with the `target` attribute, for `apply_each`.
   interface sbx_field
@@ -15,6 +16,10 @@ module sbx_runs
 
   interface sbx_tend_stores
     module procedure tend_stores_f90, tend_stores_f08
+  end interface
+
+  interface sbx_assign_archives
+    module procedure assign_archives_f90, assign_archives_f08
   end interface
 
   interface sbx_join_job
@@ -123,6 +128,20 @@ contains
     type(MPI_Comm), intent(in) :: comm
     integer, intent(out), optional :: status
     call tend_stores_f90(comm%MPI_VAL, status)
+  end subroutine
+
+  subroutine assign_archives_f90(comm, folders, archives, status)
+    integer, intent(in) :: comm
+    character(*), intent(in) :: folders, archives
+    integer, intent(out), optional :: status
+    call report(c_fortran_assign_archives(comm, c_text(folders), c_text(archives)), status)
+  end subroutine
+
+  subroutine assign_archives_f08(comm, folders, archives, status)
+    type(MPI_Comm), intent(in) :: comm
+    character(*), intent(in) :: folders, archives
+    integer, intent(out), optional :: status
+    call assign_archives_f90(comm%MPI_VAL, folders, archives, status)
   end subroutine
 
   subroutine create_f90(run, comm, options, status)

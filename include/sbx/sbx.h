@@ -57,6 +57,8 @@ typedef enum sbx_teams {
 sbx_status sbx_join_job(MPI_Comm all, sbx_teams teams);
 /* Mends the copies and archives of the runs in SBX_STORE. Collective, with no run open. */
 sbx_status sbx_tend_stores(MPI_Comm comm);
+/* A run that was saved in folders/NAME with no archive belongs in archives/NAME. Collective. */
+sbx_status sbx_assign_archives(MPI_Comm comm, const char* folders, const char* archives);
 
 /* ---- The run ---- */
 

@@ -25,12 +25,13 @@ struct RunFinding {
   std::array<std::int64_t, 3> checkpoint{};  ///< The archived one, or else the one that is not.
   bool lacks_own_files = false;              ///< Otherwise only other machines' files are lacking.
   std::string lack{};                        ///< For the user. Empty if it is archived.
+  bool knows_archive = true;                 ///< If not, it has no `lack`, and is never sent.
 
   auto key() const { return std::tie(run, start, checkpoint, lacks_own_files); }
   /// A later start may have another archive, and a machine that looks later sees more files.
   bool settles(const RunFinding& doubt) const {
     return lack.empty() && run == doubt.run && checkpoint >= doubt.checkpoint &&
-           (doubt.lacks_own_files ? start > doubt.start : start >= doubt.start);
+           (doubt.lacks_own_files || !knows_archive ? start > doubt.start : start >= doubt.start);
   }
 
   bool operator==(const RunFinding&) const = default;
@@ -43,6 +44,8 @@ struct StoreFindings {
   std::vector<RunFinding> runs{};
   bool names_archive = false;
   bool is_unreadable = false;
+  std::int32_t least_machines = INT32_MAX;  ///< Of any run with an archive.
+  double whole_reading_s = 0;  ///< What a stop would take to read this machine's share.
 };
 
 /// Of all machines. They may be merged in any order, and any number of times.
@@ -51,6 +54,7 @@ struct ArchiveDoubts {
 
   std::vector<RunFinding> runs{};  ///< By key. One that is settled stays, with no `lack`.
   bool names_archive = false;
+  std::int32_t least_machines = INT32_MAX;
 
   void add(const RunFinding& doubt) {
     const auto place = std::ranges::lower_bound(runs, doubt.key(), {}, &RunFinding::key);
@@ -63,6 +67,7 @@ struct ArchiveDoubts {
   }
   void add(const StoreFindings& found, const std::string& machine) {
     names_archive |= found.names_archive;
+    least_machines = std::min(least_machines, found.least_machines);
     for (RunFinding doubt : found.runs) {
       if (doubt.lack.empty()) continue;
       doubt.lack = "on " + machine + ", " + doubt.lack;
@@ -71,6 +76,7 @@ struct ArchiveDoubts {
   }
   void merge(const ArchiveDoubts& other) {
     names_archive |= other.names_archive;
+    least_machines = std::min(least_machines, other.least_machines);
     for (const RunFinding& doubt : other.runs) add(doubt);
   }
   void settle_by(const StoreFindings& found) {
@@ -92,7 +98,7 @@ struct ArchiveDoubts {
   }
 
   bool operator==(const ArchiveDoubts&) const = default;
-  static auto fields(auto& s) { return std::tie(s.runs, s.names_archive); }
+  static auto fields(auto& s) { return std::tie(s.runs, s.names_archive, s.least_machines); }
 };
 
 /// For a machine that can ask no other.

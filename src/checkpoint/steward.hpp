@@ -1,8 +1,9 @@
-// Looks after the runs that a job does not open. Both calls are collective.
+// Looks after the runs that a job does not open. All calls are collective.
 #pragma once
 
 #include <mpi.h>
 
+#include <filesystem>
 #include <functional>
 
 #include "store/format/stage.hpp"
@@ -15,5 +16,9 @@ class Session;
 void tend(Session& session, const std::function<bool()>& wants_stop);
 /// The same for all the runs in `SBX_STORE`, with none open.
 void tend_stores(MPI_Comm comm, ReadStage read_stage);
+
+/// See `sbx::assign_archives`.
+void assign_archives(MPI_Comm comm, const std::filesystem::path& folders,
+                     const std::filesystem::path& archives);
 
 }  // namespace sbx::checkpoint

@@ -13,7 +13,7 @@ sbx_part(launch
           os/files.cpp os/process.cpp os/scratch.cpp os/stuck_connections.cpp
           os/touched_pages.cpp
           ranks/crew.cpp ranks/error_relay.cpp ranks/shepherd.cpp ranks/pmix_server.cpp
-          ranks/input_replay.cpp ranks/process_watch.cpp ranks/pulse_reader.cpp
+          ranks/input_replay.cpp ranks/other_hosts.cpp ranks/process_watch.cpp ranks/pulse_reader.cpp
           local_job.cpp node.cpp store_service.cpp stores_before.cpp supervisor.cpp vintage.cpp vote_file.cpp
   LINK sbx_membership sbx_base PkgConfig::pmix PkgConfig::sodium Threads::Threads)
 # Asio 1.22 picks its allocator by whether a standard header came before it, so that one file would

@@ -30,7 +30,8 @@ constexpr std::uint64_t kFormat2 = 0x0265746f76786273;
 constexpr std::uint64_t kFormat3 = 0x0365746f76786273;
 constexpr std::uint64_t kFormat4 = 0x0465746f76786273;
 constexpr std::uint64_t kFormat5 = 0x0565746f76786273;
-constexpr std::uint64_t kFormat = 0x0665746f76786273;
+constexpr std::uint64_t kFormat6 = 0x0665746f76786273;
+constexpr std::uint64_t kFormat = 0x0765746f76786273;
 
 struct Half {
   std::uint64_t format = kFormat;
@@ -40,9 +41,10 @@ struct Half {
   static auto fields(auto& self) { return std::tie(self.format, self.checksum, self.votes); }
 };
 
-/// Format 5 lacks what follows a view's start. Format 4 also lacks a position's last three fields,
-/// and the common command. Format 3 also lacks a verdict's steps, a view's start and an ending's
-/// job. From the ones before it only the round matters, since incarnations must go on growing.
+/// Format 6 lacks a view's last field. Format 5 also lacks what follows a view's start. Format 4
+/// also lacks a position's last three fields, and the common command. Format 3 also lacks a
+/// verdict's steps, a view's start and an ending's job. From the ones before it only the round
+/// matters, since incarnations must go on growing.
 Votes migrate(std::span<const std::byte> bytes, std::uint64_t format) {
   base::ByteReader in(bytes, "vote file");
   const auto read = [&in](auto&... field) { (wire::Serial::read(in, field), ...); };
@@ -55,6 +57,7 @@ Votes migrate(std::span<const std::byte> bytes, std::uint64_t format) {
     read(view.strikes, view.cause, view.job, view.suspects, view.drained, view.drained_for,
          view.failed_rank, view.rank_failures, view.proven, view.proven_only);
     if (format >= kFormat4) read(view.started_at);
+    if (format >= kFormat6) read(view.moved, view.set_aside, view.stand_ins);
   };
   const auto read_ending = [&](Ending& ending) {
     read(ending.round, ending.exit_code, ending.cause, ending.quote, ending.view);
@@ -83,7 +86,7 @@ std::optional<Votes> parse_half(std::span<const std::byte> bytes) try {
   base::ByteReader in(bytes, "vote file");
   Half half;
   wire::Serial::read(in, half);
-  const std::array known{kFormat1, kFormat2, kFormat3, kFormat4, kFormat5, kFormat};
+  const std::array known{kFormat1, kFormat2, kFormat3, kFormat4, kFormat5, kFormat6, kFormat};
   if (std::ranges::count(known, half.format) == 0) return std::nullopt;
   if (half.checksum != base::checksum(half.votes)) return std::nullopt;
   auto votes = half.format == kFormat ? wire::decode<Votes>(half.votes, "vote file")

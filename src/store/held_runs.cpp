@@ -12,7 +12,8 @@ namespace {
 /// A repair leaves the last start's roster under another name, beside any that the machine had.
 std::optional<Roster> newest_roster(const Store& store) {
   const auto age = [](const Roster& roster) {
-    return std::pair(roster.start.incarnation, roster.failed.count == 0);
+    return std::tuple(roster.start.incarnation, roster.failed.count == 0,
+                      !roster.archive.empty() || !roster.archived_in.empty());
   };
   std::optional<Roster> newest;
   for (const char* name : {kRosterName, kEndedName}) {
@@ -43,6 +44,11 @@ std::optional<HeldRun> read_run(const Store& store) {
     run.id = best;
   std::istringstream folders(store.folders());
   for (std::string folder; std::getline(folders, folder);) run.folders.emplace_back(folder);
+  // With no `SBX_STORE`, the store lies in its folder.
+  if (const Path above = store.root().parent_path();
+      run.folders.empty() && store.files().status_of(above / kOutStoreName))
+    run.folders.push_back(above);
+  run.has_forgotten_archive = run.archive().empty() && run.has_ended() && has_been_archived(store);
   return run;
 }
 
@@ -86,6 +92,23 @@ std::optional<HeldRun> find_earlier_result(const Store& store, HeldRun& run) {
 }
 
 }  // namespace
+
+bool has_been_archived(const Store& store) {
+  if (!store.files().status_of(store.root() / kEventsName)) return false;
+  const Buffer log = store.files().read(store.root() / kEventsName, 0, kMostRecordBytes);
+  const std::string_view text(reinterpret_cast<const char*>(log.data()), log.size());
+  return text.find(R"("checkpoint_archived")") != std::string::npos;
+}
+
+void assign_archive(FileSystem& files, const HeldRun& run, const Path& archive) {
+  const Store store(files, run.root, run.writer);
+  if (run.is_occupied || run.archive() == archive || run.was_archived() || has_been_archived(store))
+    return;
+  Roster roster = run.roster;
+  roster.archive = archive;
+  store.reclaim();
+  store.put(kEndedName, run.writer.id, seal(roster));
+}
 
 std::vector<HeldRun> held_runs(FileSystem& files, const Path& store, ReadStage read_stage) {
   std::vector<HeldRun> runs;

@@ -5,6 +5,21 @@
 
 namespace sbx::checkpoint {
 
+/// A stop reads all that is archived. A job's start reads a sample, to learn how long that takes.
+struct Rereading {
+  /// From there on, only sizes are compared in the archives that were whole.
+  std::int64_t enough_bytes = INT64_MAX;
+  std::int64_t read_bytes = 0;
+  std::int64_t skipped_bytes = 0;
+  double read_s = 0;
+
+  double whole_s() const {
+    if (read_bytes == 0) return 0;
+    return read_s * static_cast<double>(read_bytes + skipped_bytes) /
+           static_cast<double>(read_bytes);
+  }
+};
+
 struct ArchiveState {
   enum class Kind : std::uint8_t {
     whole,
@@ -20,15 +35,18 @@ struct ArchiveState {
   /// These two are known for a run that is not whole.
   std::uint64_t name_in_cuts = 0;
   Cut cut{};
-  std::int64_t spare_bytes = 0;  ///< What is left of those that were given.
+  Rereading rereading{};  ///< The one that was given, with this archive added.
 };
 
 /// Files are only added, or replaced if damaged. They are written in the name of the run's last
 /// start, so any later one fences that.
 enum class Mending : std::uint8_t { nothing, pieces, all };
 
-/// It blocks on both disks. Of an archive that was whole, it reads at most `spare_bytes` again.
+/// For a run that `has_forgotten_archive`. Its output folder has the name too, and may block.
+HeldRun with_archive_recalled(FileSystem& files, HeldRun run);
+
+/// It blocks on both disks.
 ArchiveState look_at_archive(FileSystem& files, const HeldRun& run, Mending mending,
-                             std::int64_t spare_bytes);
+                             Rereading rereading);
 
 }  // namespace sbx::checkpoint

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.checkpoint.folders import COUNTER, exported, fill_disks, sbx, start
+from tests.checkpoint.folders import COUNTER, exported, files, fill_disks, sbx, start
 from tests.support.mpirun import needs_open_mpi
 
 pytestmark = needs_open_mpi
@@ -63,6 +63,51 @@ def test_a_stop_finds_a_skipped_shot_whose_stores_lie_in_its_folder(tmp_path: Pa
     start(no_store + SHOTS, tmp_path, "last", code=70)
     start(no_store + SHOTS, tmp_path, "mend", "last", code=75)
     assert exported(tmp_path, "archives/blocked", stores="archives/blocked").min() == 20
+
+
+def test_and_one_that_was_cut_short_there(tmp_path: Path) -> None:
+    no_store = '    del os.environ["SBX_STORE"]'
+    start(no_store + COUNTER, tmp_path, "blocked", 40, 11)
+    (tmp_path / "archives").mkdir()
+    (tmp_path / "archives/blocked").touch()
+    start(no_store + COUNTER, tmp_path, "blocked", 40, 21, "checkpoint_archive=archives/blocked")
+    start(no_store + SHOTS, tmp_path, "last", code=70)
+    start(no_store + SHOTS, tmp_path, "mend", "last", code=75)
+    assert exported(tmp_path, "archives/blocked", stores="archives/blocked").min() == 20
+
+
+@pytest.mark.parametrize("prelude", ["", '    del os.environ["SBX_STORE"]'])
+def test_an_archive_that_comes_late_takes_the_skipped_shots(tmp_path: Path, prelude: str) -> None:
+    for folder in "first", "scratch/other":
+        start(prelude + COUNTER, tmp_path, folder, 10, -1)
+    assigns = '\n    sbx.assign_archives(comm, ".", Path("archives"))'
+    start(prelude + assigns + SHOTS, tmp_path, "last", code=75)
+    assert sorted(os.listdir(tmp_path / "archives")) == ["first", "last"]
+    assert exported(tmp_path, "archives/first", stores="archives/first").min() == 10
+
+
+def test_frames_that_were_once_missing_are_asked_of_the_archive(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "shot", 20, -1)
+    part = min(tmp_path.glob("stores/0/checkpoints/*/*.list")).stem
+    for piece in tmp_path.glob(f"stores/*/checkpoints/*/{part}-rank1.piece"):
+        away = piece.rename(tmp_path / piece.name)
+    start(COUNTER, tmp_path, "shot", 40, 31, "checkpoint_archive=archive")
+    assert "shot is not archived" in start(SHOTS, tmp_path, "last", code=70).stderr
+    shutil.move(away, next(tmp_path.glob("stores/1/checkpoints/*")))
+    start(SHOTS, tmp_path, "last", code=75)
+    assert len(exported(tmp_path, "archive", "frames", stores="archive")) == 6
+
+
+def test_a_stop_tests_an_archive_that_the_roster_does_not_name(tmp_path: Path) -> None:
+    """Up to 0.5 none named a whole one. A start with no archive leaves the same."""
+    start(COUNTER, tmp_path, "shot", 20, -1, "checkpoint_archive=archive")
+    notes = files(tmp_path / "shot", "**/inode")
+    start(COUNTER, tmp_path, "shot", 20, -1)
+    next(tmp_path.glob("shot/**/inode")).write_bytes(notes.popitem()[1])
+    for piece in tmp_path.glob("archive/**/*-rank1.piece"):
+        piece.unlink()
+    start(SHOTS, tmp_path, "last", code=75)
+    assert exported(tmp_path, "archive", stores="archive").min() == 20
 
 
 def test_a_stop_sees_the_shots_behind_a_link(tmp_path: Path) -> None:

@@ -228,6 +228,13 @@ TEST(VoteFile, Version5KeepsEverything) {
   EXPECT_EQ(record.common_command, 0xea79f7c2e5bd4b90);
 }
 
+TEST(VoteFile, Version6KeepsEverything) {
+  const Record record = record_of_version(6);
+  EXPECT_EQ(record.view.active.size(), 3);
+  EXPECT_EQ(record.ending.view, record.view.id());
+  EXPECT_EQ(record.ending.exit_code, 3);
+}
+
 TEST(Position, ATeamWithFewerRunsIsFurtherByItsSaves) {
   const auto beside_a_finished_team = [](std::int64_t saved) {
     Position all{.runs = 1, .run = 5, .step = saved, .saving_run = 5, .saving_step = saved};

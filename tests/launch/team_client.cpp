@@ -10,9 +10,10 @@
 //   steps   Neither rank asks for a stop, and they make the file `stepping`
 //   dies    It is killed in the first start, and only in the next do both ask for a stop
 //   idles   Neither rank opens a run
+//   reads   Both make the file `reading`, and wait for `go` before any call of sbx
 //
-// The others are `joins`, `archives`, `unsaved`, `limit` for a wall-time limit, and `finalizes` or
-// `exits` in place of end_job.
+// The others are `joins`, `archives`, `unsaved`, `limit` for a wall-time limit, and `finalizes`,
+// `aborts` or `exits` in place of end_job.
 #include <mpi.h>
 #include <unistd.h>
 
@@ -111,6 +112,7 @@ int main(int argc, char** argv) {
   setenv("SBX_MACHINE", ("m" + std::to_string(rank)).c_str(), 0);
   setenv("SBX_STORE", ("store" + std::to_string(rank)).c_str(), 0);
   // NOLINTEND(concurrency-mt-unsafe)
+  if (words.contains("reads") && std::ofstream("reading")) await_go();
   int code = 0;
   try {
     if (words.contains("joins")) sbx::join_job(MPI_COMM_WORLD, sbx::Teams::independent);
@@ -125,6 +127,7 @@ int main(int argc, char** argv) {
     if (rank == 0) std::ofstream{"left"};
     code = static_cast<int>(error.exit());
     if (words.contains("exits")) return code;
+    if (words.contains("aborts")) MPI_Abort(MPI_COMM_WORLD, code);
     if (!words.contains("finalizes")) sbx::end_job(error.exit());
   }
   MPI_Finalize();

@@ -99,6 +99,16 @@ def test_a_later_step_of_its_script_does_not_fail_a_rank() -> None:
     assert result.returncode == 0
 
 
+@pytest.mark.skipif(CACHE["SBX_PYTHON"] != "ON", reason="the Python package is not built")
+@pytest.mark.parametrize("later, code", [('"import sbx"', 70), ('"$1"', 0)])
+def test_only_the_same_command_makes_up_for_a_killed_rank(later: str, code: int) -> None:
+    rank = "import os, sbx; os.kill(os.getpid(), int(os.environ['SIGNAL']))"
+    script = f'SIGNAL=9 "$0" -c "$1"; SIGNAL=0 "$0" -c {later}; true'
+    result = sbx("supervise", "--max-failures", 1, "--", "env", "PMI_RANK=0", "sh", "-c", script,
+                 PYTHON, rank, env={"PYTHONPATH": f"{BUILD}/python"})
+    assert result.returncode == code
+
+
 def test_a_launcher_that_starts_no_rank_has_not_finished_the_run(tmp_path: Path) -> None:
     skips = ["sh", "-c", '[ "$SBX_JOB_START" = 2 ] || "$@"', "sh"]
     result = sbx("supervise", "--", *skips, *MPIRUN, SOLVER, tmp_path,

@@ -101,3 +101,20 @@ def test_a_stopped_wave_model_keeps_its_code(tmp_path: Path, attempt: int) -> No
         finally:
             job.send_signal(signal.SIGUSR1)
         assert job.wait() == 75
+
+
+@pytest.mark.parametrize("is_blocked, code", [(False, 75), (True, 70)])
+def test_a_programs_own_abort_waits_for_the_test(tmp_path: Path, is_blocked: bool,
+                                                 code: int) -> None:
+    leave_unarchived(tmp_path, PLAIN)
+    if is_blocked:
+        (tmp_path / "shared1").touch()
+    patient = ["env", "SBX_STOP_PATIENCE_S=600", *PLAIN]
+    with started(tmp_path, patient, "joins archives skips aborts") as job:
+        assert job.end() == code
+    assert is_blocked or has_checkpoint(tmp_path / "shared1")
+
+
+def test_its_abort_still_ends_a_rank_that_waits_for_the_stopped(tmp_path: Path) -> None:
+    with started(tmp_path, PLAIN, "joins archives waits aborts") as job:
+        assert job.end() == 70

@@ -21,6 +21,8 @@ class Acquisition {
 
   /// The shots' numbers, in the table's order. There are none if the run is no survey.
   [[nodiscard]] const std::vector<std::int64_t>& shots() const { return shots_; }
+  /// The folder of the shots' archives, or empty.
+  [[nodiscard]] const auto& archive() const { return settings_.options.checkpoint.archive; }
   /// Of one shot's run, or with no `shot`, of the only run.
   [[nodiscard]] Settings settings(std::optional<std::int64_t> shot) const;
 

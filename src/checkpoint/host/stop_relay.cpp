@@ -9,13 +9,14 @@ namespace sbx::checkpoint::stop_relay {
 namespace {
 
 struct Relay {
-  /// A message is empty, and its tag is the stop's number.
+  /// A message is empty, and its tag is twice the stop's number, plus 1 with an archive.
   void receive() {
     MPI_Status status;
     MPI_Recv(nullptr, 0, MPI_BYTE, MPI_ANY_SOURCE, MPI_ANY_TAG, all, &status);
     ++received;
-    if (status.MPI_TAG < number) return;
-    number = status.MPI_TAG;
+    if (status.MPI_TAG / 2 < number) return;
+    number = status.MPI_TAG / 2;
+    has_archive |= status.MPI_TAG % 2 == 1;
     is_told = true;
   }
 
@@ -25,6 +26,7 @@ struct Relay {
   int told = 0;
   int received = 0;
   bool is_told = false;
+  bool has_archive = false;
 };
 using Own = base::ProcessWide<Relay>;
 
@@ -32,13 +34,14 @@ using Own = base::ProcessWide<Relay>;
 
 void open(MPI_Comm all) { Own()->all = all; }
 
-void tell() {
+void tell(bool has_archive) {
   const Own own;
   if (own->all == MPI_COMM_NULL || std::exchange(own->is_told, true)) return;
   int size = 0;
   MPI_Comm_size(own->all, &size);
+  const int tag = 2 * own->number + (has_archive ? 1 : 0);
   for (int rank = 0; rank < size; ++rank)
-    MPI_Isend(nullptr, 0, MPI_BYTE, rank, own->number, own->all, &own->sends.emplace_back());
+    MPI_Isend(nullptr, 0, MPI_BYTE, rank, tag, own->all, &own->sends.emplace_back());
   ++own->told;
 }
 
@@ -50,6 +53,8 @@ bool is_told() {
   }
   return own->is_told;
 }
+
+bool is_told_of_archive() { return is_told() && Own()->has_archive; }
 
 void forget() {
   ++Own()->number;

@@ -9,9 +9,11 @@ namespace sbx::checkpoint::stop_relay {
 /// Nothing else may send messages on `all`.
 void open(MPI_Comm all);
 /// Tells every rank, unless this one has told or been told of the same stop.
-void tell();
+void tell(bool has_archive);
 /// Whether that is so.
 [[nodiscard]] bool is_told();
+/// Whether, besides, a run that has told of it has an archive.
+[[nodiscard]] bool is_told_of_archive();
 /// The program goes on after a stop, so late word of that one does not count.
 void forget();
 /// Takes the messages that are left. Collective, and it blocks.

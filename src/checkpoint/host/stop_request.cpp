@@ -52,6 +52,7 @@ Clock::time_point start_of_process() {
 std::mutex mutex;
 Clock::time_point started = start_of_process();
 double longest_save_s = 0;
+double test_s = 0;
 bool is_team = false;
 double spare_from_start_s = HUGE_VAL;  ///< The wait for other teams ends so long after `started`.
 
@@ -157,7 +158,14 @@ bool StopRequest::time_is_up(double limit_s, std::optional<double> started_at_s,
                              double agreeing_s) {
   const std::scoped_lock lock(mutex);
   // Time to wait for one save and make another, and some to spare.
-  return age_s(started_at_s) + agreeing_s + 2 * longest_save_s + margin_s(limit_s) >= limit_s;
+  const double saving_s = agreeing_s + 2 * longest_save_s + margin_s(limit_s);
+  // A job that only tested would never get on.
+  return age_s(started_at_s) + saving_s + std::min(test_s, limit_s / 3) >= limit_s;
+}
+
+void StopRequest::note_test(double seconds) {
+  const std::scoped_lock lock(mutex);
+  test_s = seconds;
 }
 
 void StopRequest::note_save(double seconds) {

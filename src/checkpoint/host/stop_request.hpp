@@ -27,6 +27,8 @@ class StopRequest {
                                        double agreeing_s);
   /// A new run has timed no save of its own.
   static void note_save(double seconds);
+  /// A stop would take so long to read the archives of the other runs.
+  static void note_test(double seconds);
 
   /// The ranks have agreed to stop. It holds for the other runs of those that had no signal too.
   /// The arguments are as in `time_is_up`, with 0 for no limit.

@@ -370,6 +370,21 @@ bool may_be_bug(const Report& report) {
          report.exit_code != static_cast<int>(Exit::halted) && report.sender == kNobody;
 }
 
+MemberSet lost_together(const Knowledge& known) {
+  const auto absent = [&](const MemberSet& members) {
+    MemberSet found;
+    for (const MemberId member : members.list()) {
+      if (!known.roll_call.present.contains(member)) found.insert(member);
+    }
+    return found;
+  };
+  if (known.view_is_history() && known.ending.exit_code == static_cast<int>(Exit::run_again))
+    return {};
+  MemberSet lost = absent(known.view.lost_together);
+  if (const MemberSet now = absent(known.view.active); now.size() > 1) lost.merge(now);
+  return lost;
+}
+
 int machines_needed(const Settings& settings, const Knowledge& known) {
   return settings.machines_for(job_goes_on(settings, known) ? known.roll_call.copies : 0);
 }
@@ -396,6 +411,7 @@ std::optional<Proposal> decide(const Settings& settings, const Knowledge& known,
   const bool goes_on = job_goes_on(settings, known);
   next.job = goes_on ? known.view.job : life + round;
   next.started_at = goes_on ? known.view.started_at : known.roll_call.started_at;
+  next.lost_together = lost_together(known);
   MemberSet named;
   if (!known.view_is_history()) {
     const Activity& activity = known.activity;

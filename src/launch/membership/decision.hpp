@@ -21,6 +21,8 @@ std::optional<Proposal> decide(const Settings& settings, const Knowledge& known,
                                std::span<const pulse::SlowMachine> slowest = {});
 /// A crash that sbx did not order, in whatever language.
 bool may_be_bug(const Report& report);
+/// `View::lost_together` as of this roll call. A job that ended with 75 has tested them all.
+MemberSet lost_together(const Knowledge& known);
 /// The fewest that the next incarnation can run on.
 int machines_needed(const Settings& settings, const Knowledge& known);
 /// Whether an idle holder would get ranks from a restart for missing pieces, by this roll call. On

@@ -46,8 +46,6 @@ struct Settings {
   /// How many members a first start may lack. A job that has begun has left its vote with a
   /// majority, so at least two of those that are present would remember it.
   [[nodiscard]] int most_absent_at_first() const { return std::min(spares, majority() - 2); }
-  /// How long it first waits for them.
-  [[nodiscard]] Time grace() const { return std::min(4 * timeout, patience / 2); }
   /// How long a drained member stays so the first time. It doubles with each further time.
   [[nodiscard]] Time probation() const { return 60 * timeout; }
   /// How long a new link may take to work both ways. A large network may hold a machine's first

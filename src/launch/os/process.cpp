@@ -142,6 +142,17 @@ bool has_variable(pid_t pid, const std::string& variable) {
   return false;
 }
 
+std::vector<Environment> environments_with(const std::string& name, const std::string& value) {
+  std::vector<Environment> found;
+  for (const pid_t pid : all_processes()) {
+    std::ifstream file(fmt::format("/proc/{}/environ", pid));
+    Environment all;
+    for (std::string key; std::getline(file, key, '=');) std::getline(file, all[key], '\0');
+    if (all[name] == value) found.push_back(std::move(all));
+  }
+  return found;
+}
+
 std::vector<pid_t> children_of(pid_t pid) {
   std::vector<pid_t> found = all_processes();
   std::erase_if(found, [pid](pid_t other) { return stat_of(other).parent != pid; });

@@ -45,6 +45,8 @@ ProcessStat stat_of(pid_t pid);
 std::vector<pid_t> all_processes();
 /// Whether the process was started with this NAME=VALUE.
 bool has_variable(pid_t pid, const std::string& variable);
+/// Of all the processes on this host that began with this value of a variable.
+std::vector<Environment> environments_with(const std::string& name, const std::string& value);
 std::vector<pid_t> children_of(pid_t pid);
 /// The wait status of a child that has exited, but cannot be reaped while one of its threads is
 /// stuck in the kernel, as on a hung disk.

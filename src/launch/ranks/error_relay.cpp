@@ -65,7 +65,11 @@ bool ErrorRelay::take(const std::string& line) {
   if (at == std::string::npos) return false;
   const std::string_view words = std::string_view(line).substr(at + line_start_.size());
   stop_failed_ |= words.starts_with(pulse::kStopFailedWords);
-  if (words.starts_with(pulse::kRankBegan)) words_.erase(pulse::kRankFinished);
+  if (words.starts_with(pulse::kRankBegan)) {
+    words_.erase(pulse::kRankFinished);
+    has_ranks_ = true;
+  }
+  if (words.starts_with(pulse::kStoreElsewhereWords)) has_store_to_test_ = true;
   for (const char* word : {pulse::kRankBegan, pulse::kRankFinished, pulse::kOtherFinished}) {
     if (words.starts_with(word)) words_.insert(word);
   }

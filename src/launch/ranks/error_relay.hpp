@@ -35,6 +35,10 @@ class ErrorRelay {
   [[nodiscard]] bool has_open_team() const { return open_teams_ > 0; }
   /// See `pulse::team_has_stopped`.
   [[nodiscard]] bool awaits_test() const { return awaits_test_ && !has_passed_test_; }
+  [[nodiscard]] bool has_passed_test() const { return has_passed_test_; }
+  /// These two are of other hosts.
+  [[nodiscard]] bool has_ranks() const { return has_ranks_; }
+  [[nodiscard]] bool has_store_to_test() const { return has_store_to_test_; }
   /// Whether a rank has said since the last call that it is working.
   bool heard_work() { return heard_work_.exchange(false); }
 
@@ -53,6 +57,8 @@ class ErrorRelay {
   std::atomic<int> open_teams_ = 0;
   std::atomic<bool> awaits_test_ = false;
   std::atomic<bool> has_passed_test_ = false;
+  std::atomic<bool> has_ranks_ = false;
+  std::atomic<bool> has_store_to_test_ = false;
   Pipe pipe_;
   std::string line_start_;
   std::string line_;

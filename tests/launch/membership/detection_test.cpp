@@ -117,7 +117,8 @@ TEST_P(AtScale, StartsAndRecoversWithFewContacts) {
 TEST_P(AtScale, AJobStartsAndResumesThoughAFewMachinesAreDown) {
   const int members = GetParam();
   Cluster cluster(members, members / 100, 1);
-  for (const char* what : {"first start", "resume"}) {
+  for (const auto& [what, wait] : {std::pair("first start", 20s), {"resume", 120s}}) {
+    cluster.settings.patience = wait;
     const Time start = cluster.now();
     for (MemberId member = 0; member < members; ++member) {
       if (member % 333 != 7) cluster.boot(member);
@@ -199,6 +200,7 @@ TEST_P(BusyNetwork, CostsNoSoundMachine) {
 
 TEST(Detection, NodesThatComeLateToAFirstStartWithOneDownAskNoMajority) {
   Cluster cluster(140, 2, 1);
+  cluster.settings.patience = 40s;
   for (MemberId member = 1; member < 140; ++member)
     cluster.after(cluster.draw(30s), [&, member] { cluster.boot(member); });
   ASSERT_TRUE(cluster.run_until_step(60s));

@@ -31,7 +31,8 @@ TEST(Voting, AFirstStartNeedsEveryMemberThatNoSpareCanReplace) {
 TEST(Voting, ASpareReplacesAMemberThatIsDownAtTheFirstStart) {
   Cluster cluster(5, 1, 1);
   for (MemberId member = 1; member < 5; ++member) cluster.boot(member);
-  EXPECT_FALSE(cluster.run_until_step(19s));
+  // Under a new list of members, it may hold a saved run.
+  EXPECT_FALSE(cluster.run_until_step(cluster.settings.patience - 1s));
   ASSERT_TRUE(cluster.run_until_step(10s));
   cluster.boot(0);
   cluster.run_for(20s);

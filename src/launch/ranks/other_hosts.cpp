@@ -1,0 +1,30 @@
+#include "launch/ranks/other_hosts.hpp"
+
+#include "launch/os/process.hpp"
+#include "pulse/page.hpp"
+
+namespace sbx::launch {
+
+void OtherHosts::hear(const ErrorRelay& errors, const PulseReader& pulses) {
+  has_every_rank_ |= pulses.knows_size() && pulses.sees_every_rank();
+  has_own_ranks_ |= pulses.has_word(pulse::kRankBegan);
+  has_archive_there_ |= errors.has_store_to_test();
+  has_others_ |= errors.has_ranks();
+}
+
+void OtherHosts::count_own_ranks(const std::filesystem::path& folder) {
+  std::set<std::string> ranks;
+  std::string size;
+  for (Environment& process : environments_with(pulse::kFolderVariable, folder)) {
+    const std::string number = process["PMIX_RANK"] + process["PMI_RANK"];
+    if (number.empty()) continue;
+    ranks.insert(number);
+    for (const char* name : {"OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS"}) {
+      if (size.empty()) size = process[name];
+    }
+  }
+  has_own_ranks_ |= !ranks.empty();
+  has_every_rank_ |= size == std::to_string(ranks.size());
+}
+
+}  // namespace sbx::launch

@@ -1,0 +1,36 @@
+// A supervisor can test only its own host's stores for exit code 75. See
+// journal/one-test-for-75.md.
+#pragma once
+
+#include <filesystem>
+
+#include "launch/ranks/error_relay.hpp"
+#include "launch/ranks/pulse_reader.hpp"
+
+namespace sbx::launch {
+
+/// What is known of the rest, over all starts of a job.
+class OtherHosts {
+ public:
+  void hear(const ErrorRelay& errors, const PulseReader& pulses);
+  /// Counts the ranks on this host with that pulse folder. They need not have loaded libsbx.
+  void count_own_ranks(const std::filesystem::path& folder);
+  /// The stores of ranks that have said nothing yet may then have one too.
+  void note_archive_here() { has_archive_here_ = true; }
+
+  /// Whether 75 needs the ranks' own test.
+  [[nodiscard]] bool need_test() const {
+    return has_archive_there_ || (has_archive_here_ && !has_every_rank_);
+  }
+  /// Whether a stop can wait for a Run to make it. With no rank here, none would be seen.
+  [[nodiscard]] bool await_run() const { return need_test() && (has_own_ranks_ || !has_others_); }
+
+ private:
+  bool has_archive_here_ = false;
+  bool has_archive_there_ = false;
+  bool has_own_ranks_ = false;
+  bool has_every_rank_ = false;
+  bool has_others_ = false;
+};
+
+}  // namespace sbx::launch

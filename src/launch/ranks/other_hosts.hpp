@@ -24,6 +24,10 @@ class OtherHosts {
   }
   /// Whether a stop can wait for a Run to make it. With no rank here, none would be seen.
   [[nodiscard]] bool await_run() const { return need_test() && (has_own_ranks_ || !has_others_); }
+  /// Whether it does so now, since none is open.
+  [[nodiscard]] bool hold_stop(const PulseSample& sample, const ErrorRelay& errors) const {
+    return await_run() && sample.unstopped.empty() && !sample.stopped && !errors.has_open_team();
+  }
 
  private:
   bool has_archive_here_ = false;

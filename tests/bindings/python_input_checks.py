@@ -112,6 +112,9 @@ def rebound_names() -> None:
     expect_a_change(speed, lambda: setattr(solver, "model", model), lambda: solver.model.c)
     ordered = collections.OrderedDict(c=speed)
     expect_a_change(speed, lambda: ordered.update(c=2 * speed), lambda: ordered["c"])
+    held = SimpleNamespace(speed=speed)  # An attribute with the global's name is not the global.
+    solve(lambda run: run.input("c", speed), lambda: held.speed,
+          lambda: globals().update(speed=speed.copy()))
     expect_a_change(speed, lambda: globals().update(speed=2 * speed), lambda: speed)
 
 

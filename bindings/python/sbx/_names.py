@@ -2,6 +2,7 @@
 while the program keeps the old array. See journal/python-inputs.md."""
 
 import collections
+import dis
 import functools
 import itertools
 import sys
@@ -16,12 +17,20 @@ Link = Callable[[Any], object]
 Path = tuple[Link, ...]
 
 MOST_OBJECTS, MOST_ITEMS = 5000, 100
+LOADS_OF_GLOBALS = {"LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"}
 LIBRARIES = {"builtins", "h5py", "matplotlib", "mpi4py", "numpy", "sbx", "scipy"}
 
 
 def words_in(code: CodeType) -> set[str]:
     inner = (words_in(each) for each in code.co_consts if isinstance(each, CodeType))
     return set(code.co_names).union(*inner)
+
+
+def globals_in(code: CodeType) -> set[str]:
+    """`co_names` has those of attributes too."""
+    inner = (globals_in(each) for each in code.co_consts if isinstance(each, CodeType))
+    return {each.argval for each in dis.get_instructions(code)
+            if each.opname in LOADS_OF_GLOBALS}.union(*inner)
 
 
 def is_a_librarys(value: Any) -> bool:
@@ -75,11 +84,10 @@ def links_of(value: Any, words: set[str]) -> Iterator[Link]:
     elif is_a_librarys(value):
         return
     elif kind is FunctionType:
-        own = words_in(value.__code__)
-        words |= own
+        words |= words_in(value.__code__)
         yield from (lambda call: call.__closure__, lambda call: call.__defaults__)
         yield from (functools.partial(lambda name, call: call.__globals__[name], name)
-                    for name in own)
+                    for name in globals_in(value.__code__))
     else:
         holders = value, *kind.__mro__
         yield from map(attribute, {name for holder in holders

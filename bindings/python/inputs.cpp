@@ -5,6 +5,13 @@
 #include <algorithm>
 
 namespace sbx::python {
+namespace {
+
+std::span<const std::byte> bytes_of(const py::array& dense) {
+  return {static_cast<const std::byte*>(dense.data()), static_cast<std::size_t>(dense.nbytes())};
+}
+
+}  // namespace
 
 bool Inputs::Input::is_dropped() const {
   return array && array->array().size() > 0 && !array->is_in_use();
@@ -18,7 +25,27 @@ std::span<const std::byte> Inputs::Input::read() {
   const py::object given = array ? py::object(array->array()) : function();
   const py::array dense = py::module_::import("sbx._inputs").attr("dense")(name, given);
   if (!array || !dense.is(given)) latest = dense;
-  return {static_cast<const std::byte*>(dense.data()), static_cast<std::size_t>(dense.nbytes())};
+  return bytes_of(dense);
+}
+
+std::vector<InputPart> Inputs::Input::read_parts() {
+  const py::gil_scoped_acquire locked;
+  latest = py::module_::import("sbx._inputs")
+               .attr("parts")(array ? py::object(array->array()) : function());
+  std::vector<InputPart> parts;
+  for (const py::handle each : latest) {
+    const auto part = each.cast<py::array>();
+    Numbers numbers = Numbers::whole;
+    if (part.dtype().kind() == 'V') numbers = Numbers::unknown;
+    if (part.dtype().kind() == 'f')
+      numbers = part.itemsize() == sizeof(float) ? Numbers::float32 : Numbers::float64;
+    parts.push_back({bytes_of(part), numbers});
+  }
+  return parts;
+}
+
+InputParts Inputs::last_parts() {
+  return [&input = inputs_.back()](auto /*bytes*/) { return input.read_parts(); };
 }
 
 Array<const std::byte> Inputs::add(const std::string& name, py::handle given) {

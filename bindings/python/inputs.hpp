@@ -15,6 +15,8 @@ class Inputs {
  public:
   /// The result lasts until `clear`.
   Array<const std::byte> add(const std::string& name, py::handle given);
+  /// Those of the input that was added last.
+  InputParts last_parts();
   /// A refusal if an array was a temporary, or nothing.
   [[nodiscard]] std::string why_unused() const;
   /// From now on, an array also counts as changed if these functions reach another in its place.
@@ -31,6 +33,8 @@ class Inputs {
 
     [[nodiscard]] bool is_dropped() const;
     std::span<const std::byte> read();
+    /// They last until the next call of either.
+    std::vector<InputPart> read_parts();
   };
 
   std::list<Input> inputs_;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <array>
+#include <complex>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -12,6 +13,7 @@
 #include <ranges>
 #include <span>
 #include <string>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -60,6 +62,32 @@ auto follow(Variable& variable) {
 template <class T>
 Array<T> follow(T*& pointer, std::size_t size) {
   return Array<T>(std::function([&pointer, size] { return std::span<T>(pointer, size); }));
+}
+
+/// What an input's bytes are. A resume lets only real numbers differ, by their round-off.
+enum class Numbers : std::uint8_t { unknown, whole, float32, float64 };
+
+template <class T>
+inline constexpr Numbers kNumbersOf =
+    std::is_integral_v<T> && !std::is_same_v<T, char> ? Numbers::whole : Numbers::unknown;
+template <>
+inline constexpr Numbers kNumbersOf<float> = Numbers::float32;
+template <>
+inline constexpr Numbers kNumbersOf<double> = Numbers::float64;
+template <class T>
+inline constexpr Numbers kNumbersOf<std::complex<T>> = kNumbersOf<T>;
+template <class T, std::size_t kSize>
+inline constexpr Numbers kNumbersOf<std::array<T, kSize>> = kNumbersOf<T>;
+
+struct InputPart {
+  std::span<const std::byte> bytes;
+  Numbers numbers = Numbers::unknown;
+};
+/// Gives the arrays and numbers that an input with these bytes consists of.
+using InputParts = std::function<std::vector<InputPart>(std::span<const std::byte>)>;
+
+inline InputParts one_part_of(Numbers numbers) {
+  return [numbers](auto bytes) { return std::vector{InputPart{bytes, numbers}}; };
 }
 
 /// The ghost cells around a box, or any other padding, along each axis. A step must fill

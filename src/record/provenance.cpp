@@ -70,6 +70,8 @@ Provenance take_provenance(const comm::Communicator& comm, bool has_body, std::u
   return {base::checksum(std::as_bytes(std::span(builds))), digests[0], std::move(inputs)};
 }
 
+bool has_sums(const Provenance& provenance) { return provenance.program > kNoBody; }
+
 std::string why_other_inputs(const Provenance& then, const Provenance& now) {
   if (then.boxes != now.boxes) return "";
   for (const InputDigest& input : now.inputs) {

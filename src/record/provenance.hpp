@@ -15,6 +15,9 @@ namespace sbx::run {
 Provenance take_provenance(const comm::Communicator& comm, bool has_body, std::uint64_t boxes,
                            std::vector<InputDigest> inputs);
 
+/// Whether the run has a body, and `Bytes` or images that it may sum into.
+bool has_sums(const Provenance& provenance);
+
 /// The refusal of sums that were made with other inputs, or nothing.
 std::string why_other_inputs(const Provenance& then, const Provenance& now);
 /// The same for those of another program.

@@ -6,6 +6,7 @@
 #include <iterator>
 #include <utility>
 
+#include "base/arithmetic.hpp"
 #include "base/checksum.hpp"
 
 namespace sbx::run {
@@ -23,11 +24,11 @@ void DeclaredInputs::require_unsealed(const char* call) const {
     throw Error(Exit::bad_input, fmt::format("{} must come before solve, begin or restore", call));
 }
 
-void DeclaredInputs::add(std::string name, Array<const std::byte> bytes) {
+void DeclaredInputs::add(std::string name, Array<const std::byte> bytes, InputParts parts) {
   require_unsealed("input");
   if (inputs_.contains(name))
     throw Error(Exit::bad_input, fmt::format("two inputs are named {}", name));
-  inputs_.emplace(std::move(name), Input{std::move(bytes)});
+  inputs_.emplace(std::move(name), Input{std::move(bytes), std::move(parts)});
 }
 
 void DeclaredInputs::declare_none() {
@@ -56,6 +57,18 @@ std::vector<InputDigest> DeclaredInputs::digests() const {
   all.reserve(inputs_.size());
   for (const auto& [name, input] : inputs_) all.push_back({name, input.digest});
   return all;
+}
+
+PresentInputs DeclaredInputs::summarise(State& state, std::int64_t last_step) {
+  std::map<std::string, PresentInputs::Reader> readers;
+  for (auto& [name, input] : inputs_) {
+    readers[name] = [&own = input] {
+      own.bytes.relocate();
+      return own.parts(own.bytes);
+    };
+  }
+  const base::DefaultArithmetic arithmetic;
+  return {*comm_, state, std::move(readers), is_declared(), last_step};
 }
 
 void DeclaredInputs::require_unchanged(std::int64_t steps_done) {

@@ -14,6 +14,7 @@
 #include "comm/late_sum.hpp"
 #include "record/record.hpp"
 #include "sbx/state.hpp"
+#include "verify/present_inputs.hpp"
 
 namespace sbx::run {
 
@@ -29,7 +30,7 @@ class DeclaredInputs {
       : comm_(&comm), on_change_(std::move(on_change)) {}
 
   /// Both throw `Exit::bad_input` after `seal`, and the first also for a name that is taken.
-  void add(std::string name, Array<const std::byte> bytes);
+  void add(std::string name, Array<const std::byte> bytes, InputParts parts);
   void declare_none();
 
   /// Takes the checksums. Throws `Exit::bad_input` unless all ranks have declared the same.
@@ -37,6 +38,8 @@ class DeclaredInputs {
   [[nodiscard]] bool is_declared() const { return has_none_ || !inputs_.empty(); }
   /// Of this rank's part of each input at `seal`, in the order of their names.
   [[nodiscard]] std::vector<InputDigest> digests() const;
+  /// For a store. The result must not outlive this.
+  [[nodiscard]] PresentInputs summarise(State& state, std::int64_t last_step);
 
   /// Throws `Exit::bad_input` on all ranks if an input has changed on any.
   void require_unchanged(std::int64_t steps_done);
@@ -48,6 +51,7 @@ class DeclaredInputs {
  private:
   struct Input {
     Array<const std::byte> bytes;
+    InputParts parts;
     std::uint64_t digest = 0;
   };
   struct Comparison {

@@ -30,6 +30,7 @@ inline constexpr double kRoughShare = 0.01;
 inline constexpr double kCoarseShare = 0.04;
 
 class FirstCalls;
+class PresentInputs;
 
 /// All that the checks act on.
 struct Subject {
@@ -39,6 +40,7 @@ struct Subject {
   State* state = nullptr;
   std::span<const ClientData> bytes{};  ///< Without the notes.
   Provenance provenance{};
+  const PresentInputs* inputs = nullptr;  ///< Null if there is no store.
   const Solver* solver = nullptr;
   /// `Solver::step` may be called with the steps before this one.
   std::int64_t last_step = 0;

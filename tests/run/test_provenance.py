@@ -57,9 +57,10 @@ def test_a_changed_input_needs_a_new_folder(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("habit", ["note", "bare"])
-def test_neither_is_compared_without_a_body_or_without_sums(habit: str, tmp_path: Path) -> None:
+def test_only_inputs_are_compared_without_a_body_or_sums(habit: str, tmp_path: Path) -> None:
     start(tmp_path, 10, habit=habit)
-    start(tmp_path, 20, "-1", weight=2, habit=habit)
+    assert "input weights" in start(tmp_path, 20, weight=2, habit=habit, code=64)
+    start(tmp_path, 20, "-1", habit=habit)
 
 
 def test_a_body_that_is_added_lacks_the_earlier_terms(tmp_path: Path) -> None:

@@ -30,3 +30,23 @@ def dense(name: str, value: object) -> NDArray[Any]:
                     "a function that returns their numbers: arrays, scalars or strings, or lists, "
                     "tuples or dicts of them", Exit.BAD_INPUT)
     return array if array.flags.forc else np.ascontiguousarray(array)
+
+
+def parts(value: object) -> list[NDArray[Any]]:
+    """The arrays and numbers in what `dense` has accepted, each in C order. Real and complex ones
+    become native float32 or float64."""
+    if isinstance(value, np.ma.MaskedArray):
+        return parts([value.data, np.broadcast_to(value.mask, value.shape)])
+    if isinstance(value, dict):
+        keys = sorted(value, key=repr)
+        return parts([[value[key] for key in keys], keys])
+    if isinstance(value, (list, tuple)):
+        return [part for item in value for part in parts(item)]
+    if isinstance(value, int) and abs(value) < 2**63:
+        value = np.int64(value)
+    array = np.ascontiguousarray(dense("", value))
+    if array.dtype.kind == "c":
+        array = array.view(array.real.dtype)
+    if array.dtype.kind == "f":
+        array = array.astype(np.float32 if array.itemsize <= 4 else np.float64, copy=False)
+    return [array]

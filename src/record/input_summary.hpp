@@ -1,0 +1,71 @@
+// What a store keeps of the declared inputs, so that a later start can compare its own with them,
+// to round-off and on any boxes. See journal/comparing-inputs.md.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <tuple>
+#include <vector>
+
+namespace sbx::run {
+
+/// Sums over some values, each with the random weight of its place in an order.
+struct InputForm {
+  /// The order. All but the first hold for any boxes. A later one rests on a weaker sign.
+  enum Order : std::uint8_t {
+    kByRank,
+    kCopies,  ///< Every rank has the same values.
+    kByNode,  ///< A rank has one for each node of its box, or of a face or an edge of it.
+    kMaybe,   ///< The sizes fit several values a node, or slabs along another axis.
+  };
+  static constexpr std::size_t kSums = 16;
+
+  std::uint8_t order = kByRank;
+  std::int64_t bytes = 0;
+  std::uint64_t digest = 0;
+  /// These three are empty for whole numbers. Bytes of unknown type have them for both real types.
+  std::vector<double> sums{};
+  std::vector<double> root_sums{};  ///< Of fourth roots, in which small values count too.
+  std::vector<double> norms{};      ///< Of all values, which no order changes.
+  /// How far round-off may move each sum. They are not stored.
+  std::vector<double> slack{};
+  std::vector<double> root_slack{};
+  static auto fields(auto& s) {
+    return std::tie(s.order, s.bytes, s.digest, s.sums, s.root_sums, s.norms);
+  }
+};
+
+/// One of the arrays or numbers that an input consists of.
+struct InputColumn {
+  std::uint8_t place = 0;
+  std::uint8_t numbers = 0;        ///< A `Numbers`.
+  std::uint64_t sizes = 0;         ///< A digest of its size on each rank.
+  std::vector<InputForm> forms{};  ///< All that fit.
+  static auto fields(auto& s) { return std::tie(s.place, s.numbers, s.sizes, s.forms); }
+};
+
+/// The lowest and the highest of some values.
+struct ValueRange {
+  double low = 0;
+  double high = 0;
+  static auto fields(auto& s) { return std::tie(s.low, s.high); }
+};
+
+struct InputSummary {
+  std::string name{};
+  std::vector<InputColumn> columns{};
+  /// Where its real values lie, wherever and however often each occurs. Bytes of unknown type have
+  /// a list as `float` and one as `double`.
+  std::vector<std::vector<ValueRange>> ranges{};
+  static auto fields(auto& s) { return std::tie(s.name, s.columns, s.ranges); }
+};
+
+struct InputSummaries {
+  bool is_declared = false;  ///< By `input` or `no_inputs`.
+  std::uint64_t boxes = 0;   ///< A digest.
+  std::int64_t last_step = 0;
+  std::vector<InputSummary> inputs{};  ///< In the order of their names.
+  static auto fields(auto& s) { return std::tie(s.is_declared, s.boxes, s.last_step, s.inputs); }
+};
+
+}  // namespace sbx::run

@@ -1,0 +1,270 @@
+#include "verify/present_inputs.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <optional>
+#include <utility>
+
+#include "base/checksum.hpp"
+#include "verify/input_forms.hpp"
+
+namespace sbx::run {
+namespace {
+
+using enum InputChange::Kind;
+using Kind = InputChange::Kind;
+
+/// An input's first parts have a column each. The rest are joined, in one for each type.
+constexpr std::size_t kPlaces = 16;
+constexpr std::size_t kTypes = 4;
+
+class Columns {
+ public:
+  explicit Columns(std::span<const InputPart> parts) {
+    for (std::size_t place = 0; const auto& [bytes, numbers] : parts) {
+      const auto key = std::min(place++, kPlaces - 1) * kTypes + static_cast<std::size_t>(numbers);
+      if (bytes.empty()) continue;
+      keys_ |= std::uint64_t{1} << key;
+      spans_[key] = bytes;
+      if (place < kPlaces) continue;
+      joined_[key].insert(joined_[key].end(), bytes.begin(), bytes.end());
+      spans_[key] = joined_[key];
+    }
+  }
+
+  /// Those that any rank has, with no forms yet. Collective.
+  [[nodiscard]] std::vector<InputColumn> all(const comm::Communicator& comm) const {
+    const std::uint64_t keys = comm.all_reduce(keys_, MPI_BOR);
+    std::vector<InputColumn> columns;
+    for (std::uint8_t key = 0; key < kPlaces * kTypes; ++key) {
+      if ((keys >> key & 1) == 0) continue;
+      columns.push_back(
+          {static_cast<std::uint8_t>(key / kTypes), static_cast<std::uint8_t>(key % kTypes)});
+    }
+    return columns;
+  }
+  InputPart values_of(const InputColumn& column) {
+    return {spans_[column.place * kTypes + column.numbers], Numbers{column.numbers}};
+  }
+
+ private:
+  std::uint64_t keys_ = 0;
+  std::map<std::size_t, std::span<const std::byte>> spans_;
+  std::map<std::size_t, std::vector<std::byte>> joined_;
+};
+
+bool is_untyped(const InputColumn& column) { return Numbers{column.numbers} == Numbers::unknown; }
+bool is_real(const InputColumn& column) { return Numbers{column.numbers} >= Numbers::float32; }
+
+InputSummary summarise(const comm::Communicator& comm, const std::string& name,
+                       std::span<const InputPart> parts, const Part* array) {
+  Columns columns(parts);
+  InputSummary summary{name, columns.all(comm), {take_ranges(comm, parts, Numbers::float32)}};
+  for (InputColumn& column : summary.columns) {
+    const InputPart values = columns.values_of(column);
+    const std::uint64_t size = values.bytes.size();
+    column.sizes =
+        comm.all_reduce(base::checksum(std::as_bytes(std::span(&size, 1)), comm.rank()), MPI_BXOR);
+    column.forms = take_forms(comm, values, array);
+  }
+  if (std::ranges::any_of(summary.columns, is_untyped))
+    summary.ranges.push_back(take_ranges(comm, parts, Numbers::float64));
+  return summary;
+}
+
+/// For two forms of one size, as if their order were known to be the same.
+Kind change_of(const InputForm& then, const InputForm& now, const InputColumn& column) {
+  if (then.digest == now.digest) return kNone;
+  const std::size_t count = now.sums.size();
+  if (then.sums.size() != count || then.root_sums.size() != count) return kCertain;
+  const auto agree = [&](auto sums, auto slack, std::size_t first, std::size_t end) {
+    for (std::size_t i = first; i < end; ++i) {
+      if (!(std::abs((then.*sums)[i] - (now.*sums)[i]) <= (now.*slack)[i])) return false;
+    }
+    return first < end;
+  };
+  const auto are_near = [&](std::size_t first, std::size_t end) {
+    return agree(&InputForm::sums, &InputForm::slack, first, end);
+  };
+  if (is_untyped(column)) {
+    const std::size_t floats = std::min(now.bytes / sizeof(float), InputForm::kSums);
+    const bool may_be_rounded = (now.bytes % sizeof(float) == 0 && are_near(0, floats)) ||
+                                (now.bytes % sizeof(double) == 0 && are_near(floats, count));
+    return may_be_rounded ? kPossible : kCertain;
+  }
+  if (!are_near(0, count)) return kCertain;
+  return agree(&InputForm::root_sums, &InputForm::root_slack, 0, count) ? kNone : kPossible;
+}
+
+bool have_one_norm(const InputForm& then, const InputForm& now) {
+  for (std::size_t i = 0; i < std::min(then.norms.size(), now.norms.size()); ++i) {
+    if (std::abs(then.norms[i] - now.norms[i]) <= kInputShare * now.norms[i]) return true;
+  }
+  return now.norms.empty();
+}
+
+const InputForm* form_of(const InputColumn* column, InputForm::Order order) {
+  if (column == nullptr) return nullptr;
+  const auto found = std::ranges::find(column->forms, order, &InputForm::order);
+  return found != column->forms.end() ? &*found : nullptr;
+}
+
+const InputColumn* column_like(const InputColumn& column, const InputSummary& input) {
+  const auto found = std::ranges::find_if(input.columns, [&](const InputColumn& other) {
+    return other.place == column.place && other.numbers == column.numbers;
+  });
+  return found != input.columns.end() ? &*found : nullptr;
+}
+
+/// Whether both ends of each of `some` lie in one of the `others`, or at 0.
+bool lie_within(std::span<const ValueRange> some, std::span<const ValueRange> others) {
+  if (some.empty()) return true;
+  const double slack = kInputShare * std::max(-some.front().low, some.back().high);
+  const auto is_known = [&](double value) {
+    return std::abs(value) <= slack || std::ranges::any_of(others, [&](const ValueRange& range) {
+             return value >= range.low - slack && value <= range.high + slack;
+           });
+  };
+  return std::ranges::all_of(
+      some, [&](const ValueRange& range) { return is_known(range.low) && is_known(range.high); });
+}
+
+/// Compares one input.
+struct Comparer {
+  const comm::Communicator* comm;
+  const InputSummary* then;
+  const InputSummary* now;
+  const PresentInputs::Reader* read;
+  bool has_other_end;
+  std::int64_t steps_done;
+
+  [[nodiscard]] Kind on_the_same_boxes() const {
+    Kind change = kNone;
+    for (const InputColumn& old : then->columns) {
+      if (column_like(old, *now) == nullptr) change = has_other_end ? kPossible : kCertain;
+    }
+    for (const InputColumn& column : now->columns) {
+      const InputColumn* old = column_like(column, *then);
+      const InputForm* form = form_of(old, InputForm::kByRank);
+      change = std::max(change, form != nullptr && old->sizes == column.sizes
+                                    ? change_of(*form, column.forms.front(), column)
+                                    : of_resized(old, column));
+    }
+    return change;
+  }
+
+  [[nodiscard]] Kind on_other_boxes() const {
+    bool is_proven = then->columns.size() == now->columns.size();
+    Kind change = kNone;
+    for (const InputColumn& column : now->columns) {
+      const auto found = by_forms(column_like(column, *then), column);
+      is_proven &= found == kNone;
+      change = std::max(change, found.value_or(kNone));
+    }
+    return is_proven || has_same_ranges() ? change : std::max(change, kLikely);
+  }
+
+  [[nodiscard]] bool has_grown(const InputColumn* old, const InputColumn& column) const {
+    const InputForm* before = form_of(old, InputForm::kCopies);
+    const InputForm* after = form_of(&column, InputForm::kCopies);
+    return has_other_end && before != nullptr && after != nullptr && before->bytes > 0 &&
+           before->bytes < after->bytes;
+  }
+
+  // A table with an entry for each step grows with the run.
+  [[nodiscard]] Kind of_resized(const InputColumn* old, const InputColumn& column) const {
+    if (!has_other_end) return kCertain;
+    if (!has_grown(old, column)) return kPossible;
+    const InputForm& before = *form_of(old, InputForm::kCopies);
+    if (before.bytes < steps_done) return kPossible;
+    Columns columns((*read)());
+    const InputForm start = take_copies_form(*comm, columns.values_of(column), before.bytes);
+    return std::min(change_of(before, start, column), kPossible);
+  }
+
+  /// None if no order is known to be that of both.
+  [[nodiscard]] std::optional<Kind> by_forms(const InputColumn* old,
+                                             const InputColumn& column) const {
+    if (old == nullptr) return {};
+    std::optional<Kind> worst;
+    for (const InputForm& before : old->forms) {
+      for (const InputForm& after : column.forms) {
+        const auto [surer, order] = std::minmax(before.order, after.order);
+        if (surer == InputForm::kByRank || before.bytes != after.bytes) continue;
+        Kind change = change_of(before, after, column);
+        if (change == kNone) return kNone;
+        if (order == InputForm::kMaybe) continue;
+        // Whole numbers may be a box's sizes or indices. Reals may lie in an order of their own.
+        if (!is_real(column)) change = std::min(change, kLikely);
+        if (order == InputForm::kByNode && have_one_norm(before, after) && has_same_ranges())
+          change = kPossible;
+        worst = std::max(worst.value_or(kNone), change);
+      }
+    }
+    return worst;
+  }
+
+  [[nodiscard]] bool has_same_ranges() const {
+    const bool may_have_more = std::ranges::any_of(now->columns, [&](const InputColumn& column) {
+      const InputColumn* old = column_like(column, *then);
+      return has_grown(old, column) && form_of(old, InputForm::kCopies)->digest != 0;
+    });
+    for (std::size_t i = 0; i < std::min(then->ranges.size(), now->ranges.size()); ++i) {
+      if (lie_within(then->ranges[i], now->ranges[i]) &&
+          (may_have_more || lie_within(now->ranges[i], then->ranges[i])))
+        return true;
+    }
+    return false;
+  }
+};
+
+const Part* largest_array(State& state) {
+  const Part* largest = nullptr;
+  for (std::size_t array = 0; array < state.size(); ++array) {
+    const Part& part = state[array];
+    if (!part.indices && volume(part.grid) > (largest != nullptr ? volume(largest->grid) : 0))
+      largest = &part;
+  }
+  return largest;
+}
+
+}  // namespace
+
+PresentInputs::PresentInputs(const comm::Communicator& comm, State& state,
+                             std::map<std::string, Reader> readers, bool is_declared,
+                             std::int64_t last_step)
+    : comm_(&comm),
+      readers_(std::move(readers)),
+      summaries_{is_declared, comm.all_reduce(state.layout(), MPI_BXOR), last_step} {
+  for (const auto& [name, read] : readers_)
+    summaries_.inputs.push_back(summarise(comm, name, read(), largest_array(state)));
+}
+
+InputChange PresentInputs::change_since(const InputSummaries& stored,
+                                        std::int64_t steps_done) const {
+  InputChange worst;
+  if (stored.is_declared && !std::ranges::equal(stored.inputs, summaries_.inputs, {},
+                                                &InputSummary::name, &InputSummary::name))
+    worst = {kPossible, "it has declared other inputs than the store has"};
+  const bool has_other_end = summaries_.last_step == 0 || summaries_.last_step != stored.last_step;
+  for (const InputSummary& input : summaries_.inputs) {
+    const auto old = std::ranges::find(stored.inputs, input.name, &InputSummary::name);
+    if (old == stored.inputs.end()) continue;
+    const Comparer comparer{comm_,         &*old,     &input, &readers_.at(input.name),
+                            has_other_end, steps_done};
+    const int own =
+        stored.boxes == summaries_.boxes ? comparer.on_the_same_boxes() : comparer.on_other_boxes();
+    // The ranks' sums may differ in their last digits.
+    const auto kind = static_cast<Kind>(comm_->all_reduce(own, MPI_MAX));
+    if (kind <= worst.kind) continue;
+    constexpr std::array kHow{"", "has another size or order, or slightly other values",
+                              "has other values on these ranks", "has other values"};
+    worst = {kind, fmt::format("the input {} {}", input.name, kHow.at(kind))};
+  }
+  return worst;
+}
+
+}  // namespace sbx::run

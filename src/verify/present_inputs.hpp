@@ -1,0 +1,49 @@
+// This start's declared inputs, and how they compare with a store's.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "record/input_summary.hpp"
+#include "record/state.hpp"
+
+namespace sbx::run {
+
+struct InputChange {
+  /// In the order of their weight.
+  enum Kind : std::uint8_t {
+    kNone,
+    kPossible,  ///< Round-off, other boxes or more steps are as likely a cause as an edit.
+    kLikely,    ///< Unless its values depend on the boxes.
+    kCertain,
+  };
+  Kind kind = kNone;
+  std::string what{};
+};
+
+/// Its calls are collective, and give the same on every rank.
+class PresentInputs {
+ public:
+  /// Gives an input's parts, which last until the next call.
+  using Reader = std::function<std::vector<InputPart>()>;
+
+  /// `last_step` is 0 if a client's loop has yet to tell it.
+  PresentInputs(const comm::Communicator& comm, State& state, std::map<std::string, Reader> readers,
+                bool is_declared, std::int64_t last_step);
+
+  /// Not collective.
+  [[nodiscard]] const InputSummaries& summaries() const { return summaries_; }
+  /// The weightiest since a store was written, which holds `steps_done`.
+  [[nodiscard]] InputChange change_since(const InputSummaries& stored,
+                                         std::int64_t steps_done) const;
+
+ private:
+  const comm::Communicator* comm_;
+  std::map<std::string, Reader> readers_;
+  InputSummaries summaries_;
+};
+
+}  // namespace sbx::run

@@ -1,0 +1,70 @@
+// The part of `Checks` that holds a store to the declared inputs. Test states can show that two
+// problems differ, but that they are the same only if the step is linear. Any other step resumes on
+// its declared inputs, or on somebody's word. See journal/comparing-inputs.md.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/environment.hpp"
+#include "record/provenance.hpp"
+#include "verify/checks.hpp"
+
+namespace sbx::run {
+
+// A store from before 0.6 has digests only if its run has sums.
+std::string Checks::compare_inputs(const CheckRecord& stored, std::int64_t steps_done) {
+  const auto& then = stored.program.inputs;
+  if (!then) return why_other_inputs(stored.program.provenance, subject_.provenance);
+  if (subject_.comm->any(base::environment_text("SBX_ACCEPT_CHANGED_INPUTS") == "1")) return "";
+  input_change_ = subject_.inputs->change_since(*then, steps_done);
+  if (input_change_.kind != InputChange::kCertain) return "";
+  return fmt::format(
+      "the store holds another problem: {}. Give this run a new folder. But if that changes none "
+      "of the {} stored steps, as with a source that is yet to come, set "
+      "SBX_ACCEPT_CHANGED_INPUTS=1 for one start. An input must hold no pointer or unset padding",
+      input_change_.what, steps_done);
+}
+
+bool Checks::is_vouched_for() const {
+  return !unproven_step_ || whereabouts_.has_fingerprint() || whereabouts_.is_outdated() ||
+         whereabouts_.was_opened_before_restart();
+}
+
+// A store that began before 0.6 stays without them until the program declares some.
+void Checks::adopt_inputs() {
+  auto& inputs = record_.program.inputs;
+  if (inputs || subject_.inputs->summaries().is_declared) inputs = subject_.inputs->summaries();
+}
+
+void Checks::require_proof(bool was_linear) {
+  const bool is_linear = was_linear && record_.identity.source_step;
+  if (const auto& [kind, what] = input_change_; kind != InputChange::kNone) {
+    const auto& recipe = record_.identity.recipe;
+    const auto& findings = steps_ ? steps_ : record_.findings;
+    const bool probes_suffice = is_linear && recipe &&
+                                std::ranges::count(recipe->outputs, 1) == 0 &&
+                                !(findings && findings->varies) && !has_sums(subject_.provenance);
+    if ((kind > InputChange::kPossible || !probes_suffice) && !is_vouched_for())
+      cannot_compare(what);
+  }
+  if (!is_linear && lacks_declaration() && !is_vouched_for()) {
+    throw checkpoint::ForeignStore(fmt::format(
+        "the store holds step {}, and sbx cannot tell whether it is this problem's, since its step "
+        "is not linear. If it is, {}. Nothing is lost. If not, give it a folder of its own",
+        unproven_step_.value(), kHowToResumeUnproved));
+  }
+  adopt_inputs();
+}
+
+bool Checks::lacks_declaration() const {
+  return record_.program.inputs && !subject_.inputs->summaries().is_declared &&
+         !whereabouts_.has_fingerprint();
+}
+
+bool Checks::will_need_declaration() const {
+  const Identity& identity = record_.identity;
+  return stores_ && lacks_declaration() && identity.knows_solver() &&
+         identity.why_unidentified.empty() && !identity.source_step;
+}
+
+}  // namespace sbx::run

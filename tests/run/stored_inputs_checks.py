@@ -1,0 +1,133 @@
+"""Runs on four ranks. Each case stores some steps, and resumes them with other inputs or boxes."""
+import os
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from mpi4py import MPI
+from numpy.typing import NDArray
+
+import sbx
+
+Array = NDArray[Any]
+Parts = tuple[int, int]
+GRID = (12, 12, 4)
+WORLD = MPI.COMM_WORLD
+
+
+def box_of(parts: Parts) -> sbx.Box:
+    x, y = divmod(WORLD.rank, parts[1])
+    extent = (12 // parts[0], 12 // parts[1], 4)
+    return sbx.Box((x * extent[0], y * extent[1], 0), extent)
+
+
+def cut(whole: Array, parts: Parts, ghosts: int = 0) -> Array:
+    places = (np.arange(first - ghosts, first + count + ghosts) % size
+              for first, count, size in zip(*box_of(parts), GRID))
+    part: Array = whole[np.ix_(*places)]
+    return part
+
+
+def start(name: str, parts: Parts, given: Callable[[], object] | str, last_step: int = 8,
+          is_linear: bool = False, fingerprint: str = "") -> str:
+    """Gives the refusal. No test state shows the input, as if it were a threshold out of reach."""
+    comm, refusal = WORLD.Split(WORLD.rank < parts[0] * parts[1]), ""
+    if WORLD.rank < parts[0] * parts[1]:
+        u = np.ones(box_of(parts).extent)
+
+        def advance(amplitudes: object) -> None:
+            u[...] = 0.9 * (u if is_linear else np.sin(u))
+
+        try:
+            with sbx.Run(comm, steps=40, progress=False, checkpoint_folder=Path(sys.argv[1], name),
+                         checkpoint_fingerprint=fingerprint, checkpoint_copies=1,
+                         compress="lossless") as run:
+                run.protect_field("u", u, GRID, box_of(parts))
+                if callable(given):
+                    run.input("model", given)
+                elif given == "none":
+                    run.no_inputs()
+                run.solve(advance=advance, energy=lambda: float(np.sum(u * u)), last_step=last_step,
+                          before_steps=resumed_at.append)
+        except sbx.Error as error:
+            refusal = str(error)
+    comm.Free()
+    return str(WORLD.bcast(refusal))
+
+
+def expect(refusal: str, words: str, case: object) -> None:
+    assert words in refusal and bool(words) == bool(refusal), (case, refusal)
+
+
+def rounded(model: Array) -> Array:
+    return np.where(np.indices(GRID).sum(0) % 3 == 0, np.nextafter(model, np.float32(9)), model)
+
+
+resumed_at: list[int] = []
+MODEL = np.full(GRID, 0.6, np.float32)
+MODEL[2:5, 1:3], MODEL[7:9, 1:8] = 0.7, 0.9
+EDITED = np.where(MODEL == np.float32(0.7), np.float32(0.71), MODEL)
+LAYOUTS: dict[str, Callable[[Array, Parts], object]] = {
+    "nodes": cut,
+    "copies": lambda model, parts: model,
+    "ghosts": lambda model, parts: cut(model, parts, 1),
+    "padded": lambda model, parts: np.pad(cut(model, parts), 2),
+    "plane": lambda model, parts: cut(model, parts)[:, :, 0],
+    "transposed": lambda model, parts: cut(model, (1, parts[0] * parts[1])),
+    "listed": lambda model, parts: [x for x in cut(model, parts).flat if x > 0.65],
+    "mixed": lambda model, parts: (3e10, cut(model, parts), 7 - box_of(parts).origin[0], "text"),
+    "untyped": lambda model, parts: cut(model, parts).view("V4"),
+}
+
+
+def check_layouts() -> None:
+    for name, layout in LAYOUTS.items():
+        expect(start(name, (2, 1), lambda: layout(MODEL, (2, 1))), "", name)
+        for last, parts in enumerate([(2, 1), (3, 1), (2, 2), (1, 1)], 9):
+            refusal = start(name, parts, lambda: layout(EDITED, parts), last)
+            expect(refusal, "the input model", (name, parts))
+            model = rounded(MODEL) if last % 2 and name != "untyped" else MODEL
+            expect(start(name, parts, lambda: layout(model, parts), last), "", (name, parts))
+
+
+def check_small_edits() -> None:
+    edits: list[tuple[object, object]] = [
+        (np.array([3e10, 0.5]), np.array([3e10, 0.5001])), (2**30, 2**30 + 1), ("soft", "sofu"),
+        (np.array([np.nan, np.inf, 1]), np.array([np.nan, np.inf, 2])), (0.0, 1e-20), (np.inf, 5.0),
+        (1.0, 1 + 1e-8), ([1, 2], [1, 2, 3]), (np.complex64(1 + 1e-3j), np.complex64(1 + 2e-3j))]
+    for number, (old, new) in enumerate(edits):
+        expect(start(f"edit{number}", (2, 1), lambda: old), "", old)
+        expect(start(f"edit{number}", (2, 1), lambda: new), "the input model", new)
+        expect(start(f"edit{number}", (3, 1), lambda: old), "", old)
+    expect(start("moved", (2, 1), lambda: cut(MODEL, (2, 1))), "", "first")
+    expect(start("moved", (2, 2), lambda: cut(np.roll(MODEL, 1, 0), (2, 2))), "model", "moved")
+
+
+def check_tables() -> None:
+    table = np.sin(np.arange(20.0))
+    expect(start("table", (2, 1), lambda: table[:8]), "", "first")
+    expect(start("table", (2, 1), lambda: -table[:12], 12), "the input model", "edited")
+    expect(start("table", (2, 1), lambda: table[:12], 12), "", "grown")
+    expect(start("table", (3, 1), lambda: table, 20), "", "grown on other boxes")
+    expect(start("named", (2, 1), lambda: 1.0, fingerprint="shot"), "", "first")
+    expect(start("named", (3, 1), lambda: 2.0, fingerprint="shot"), "CHANGED_INPUTS", "stale")
+    os.environ["SBX_ACCEPT_CHANGED_INPUTS"] = "1"
+    expect(start("named", (2, 1), lambda: 2.0, 9, fingerprint="shot"), "", "accepted")
+    del os.environ["SBX_ACCEPT_CHANGED_INPUTS"]
+    expect(start("named", (2, 1), lambda: 2.0, 10, fingerprint="shot"), "", "adopted")
+
+
+def check_declarations() -> None:
+    for last in 8, 9:
+        expect(start("linear", (2, 1), "", last, is_linear=True), "", "linear")
+    ways: list[tuple[Callable[[], object] | str, str]] = [("none", ""), (lambda: 1, ""), ("", "a")]
+    for number, (given, fingerprint) in enumerate(ways):
+        expect(start(f"way{number}", (2, 1), ""), "", "first")
+        expect(start(f"way{number}", (2, 1), "", 9), "no_inputs", "undeclared")
+        expect(start(f"way{number}", (2, 1), given, 9, fingerprint=fingerprint), "", number)
+        assert WORLD.rank > 1 or resumed_at[-1] == 8
+
+
+globals()["check_" + sys.argv[2]]()

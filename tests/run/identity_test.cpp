@@ -46,6 +46,7 @@ Ending swing(const Choices& choices, const Folder& folder, std::int64_t last) {
   const Box box{{world_rank(), 0, 0}, {1, 16, 16}};
   run.protect(Field<double>{.name = "u", .values = u, .grid = {3, 16, 16}, .box = box});
   run.protect(Field<double>{.name = "v", .values = v, .grid = {3, 16, 16}, .box = box});
+  if (choices.cubic != 0) run.no_inputs();
   Solver solver{.last_step = last};
   solver.step = [&](std::int64_t) {
     for (std::size_t i = 0; i < kNodes; ++i) {

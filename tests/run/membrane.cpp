@@ -244,6 +244,7 @@ void Membrane<T>::run_to(std::int64_t last) {
 
 template <class T>
 void Membrane<T>::own_loop(std::int64_t last) {
+  if (traits_.cubic != 0) run.input("c2", c2_);
   steps_begun_at = run.restore();
   if (traits_.loop != Loop::unchecked) {
     const bool to_the_end = traits_.loop == Loop::calibrated_to_the_end;

@@ -27,7 +27,8 @@ class File {
   [[nodiscard]] std::int64_t size() const;
   /// Alike on machines that share the file. It differs for a copy, and after any change.
   [[nodiscard]] std::uint64_t stamp() const;
-  /// Of its inode and its content. It too differs for a copy, but not after `chmod`.
+  [[nodiscard]] std::uint64_t inode() const;
+  /// Of its content.
   [[nodiscard]] std::uint64_t digest() const;
   void read(std::int64_t offset, std::span<std::byte> bytes) const;
   /// The first `count` bytes, or all of a shorter file.

@@ -223,6 +223,7 @@ struct Handed {
   std::uint64_t common_digest = 0;
   /// It comes from a record before version 10, whose two flags were estimates.
   bool is_of_0_4 = false;
+  bool is_as_dealt = false;  ///< By that run's restore, with no step since. It is not stored.
   static auto fields(auto& s) {
     return std::tie(s.name, s.digest, s.ranks, s.origin, s.origin_steps, s.is_as_left, s.is_reset);
   }

@@ -13,6 +13,11 @@ namespace sbx::checkpoint {
 Catalog::Catalog(const StoredRun& run) : name_(run.name()) {
   std::map<SetId, Checkpoint> found;
   for (const auto& [root, role] : run.roles) add_store(root, role, found);
+  // No start reads the roster of a machine that has left. The next to use it writes a new one.
+  std::erase_if(damaged_records_, [&](const Copy& copy) {
+    return copy.name == kRosterName && !copy.is_archived && has_settled_ &&
+           Store(*files_, copy.store).owner() < last_start_;
+  });
   for (const Path& root : run.backups) {
     const Inventory inventory = Store(*files_, root).inventory();
     add_files({.store = root, .name = {}, .is_backup = true}, inventory, found);
@@ -74,6 +79,7 @@ void Catalog::add_store(const Path& root, Role role, std::map<SetId, Checkpoint>
     const auto bytes = read_file({root, kRosterName}, kMostRecordBytes);
     if (const auto roster = unseal_if_whole<Roster>(bytes.value_or(Buffer()))) {
       last_start_ = roster->start.incarnation;
+      has_settled_ = roster->groups.size() == 1;
       machine_count_ = static_cast<int>(roster->groups.at(0).size());
     }
   }

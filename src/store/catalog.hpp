@@ -100,6 +100,7 @@ class Catalog {
   std::vector<Path> machines_;
   std::map<Path, std::vector<SetId>> manifests_;
   Incarnation last_start_;
+  bool has_settled_ = false;  ///< The next start needs no earlier one's machines.
   std::optional<int> machine_count_;
   std::vector<Checkpoint> checkpoints_;
   std::map<PieceId, std::vector<Copy>> pieces_;

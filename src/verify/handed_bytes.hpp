@@ -48,8 +48,11 @@ class HandedBytes {
   [[nodiscard]] std::vector<Handed> renewed(std::span<const Handed> stored) const;
   /// Why this start could not take them back to that record's step 0, or nothing.
   [[nodiscard]] std::string why_no_way_back(std::span<const Handed> stored) const;
-  /// The run has finished. `origin` names its pass.
-  void hand_on(std::uint64_t origin, std::int64_t steps, std::span<const Handed> stored);
+  /// The run has finished. `origin` names its pass. It `was_restored` if this start took no step.
+  void hand_on(std::uint64_t origin, std::int64_t steps, std::span<const Handed> stored,
+               bool was_restored);
+  /// A share may then begin with other bytes, as on other ranks.
+  void note_other_boxes() { has_other_boxes_ = true; }
 
  private:
   struct Item {
@@ -70,14 +73,15 @@ class HandedBytes {
   void find_origin(Item& item, std::uint64_t own_digest);
   void find_common_bytes(Handed& first, std::span<const std::byte> bytes);
   [[nodiscard]] bool on_all_ranks(bool holds) const;
-  [[nodiscard]] static std::string why_other(const Handed& then, const Item& item,
-                                             const Credentials& credentials);
+  [[nodiscard]] std::string why_other(const Handed& then, const Item& item,
+                                      const Credentials& credentials) const;
   [[nodiscard]] static std::string why_other_in_0_4(const Handed& then, const Item& item,
                                                     const Credentials& credentials, bool is_driven,
                                                     bool has_finished);
 
   const comm::Communicator* comm_;
   std::string store_;
+  bool has_other_boxes_ = false;
   std::vector<Item> items_;  ///< By name.
 };
 

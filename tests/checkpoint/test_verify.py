@@ -113,3 +113,11 @@ def test_status_forgets_the_nodes_of_an_earlier_job(site: Path) -> None:
     solver.solve(site / "run.toml", site / "shot", [1], [site / "stores/machine0"], steps=20,
                  checkpoint_copies=1)
     assert sbx("status", "stores")[0]["state"] == "no node"
+
+
+def test_the_roster_of_a_machine_that_has_left_does_not_count(site: Path) -> None:
+    solve(site, "shot", "stores", steps=10)
+    next(site.glob("stores/m2/**/roster")).write_bytes(b"cut")
+    sbx("verify", "stores", code=1)
+    solve(site, "shot", "stores", machines=2, steps=20)
+    sbx("verify", "stores")

@@ -150,3 +150,46 @@ def test_a_load_that_replaces_a_part_of_a_list_is_refused_on_fewer_ranks(tmp_pat
     assert start(tally, tmp_path, 2, "share", "replace") == "10 10"
     assert "keeps only the last" in start(tally, tmp_path, 1, "share", "replace", code=64)
     assert start(tally, tmp_path, 1, "share", "add") == "20"
+
+
+SHOTS = """
+    os.environ.update(SBX_MACHINE="m")
+    cuts = [int(cut) for cut in words[0].split()]
+    planes = range(*cuts[comm.rank:comm.rank + 2])
+    total = np.zeros(1, int)
+    def add(n):
+        total[0] += sum(planes)
+    for shot, steps in enumerate(map(int, words[1:])):
+        u = np.zeros((len(planes), 2, 2))
+        add(0)
+        os.environ.update(SBX_STORE=f"store{shot}")
+        with sbx.exit_on_error(), open_run(f"out{shot}", steps=10, checkpoint_copies=1,
+                                           checkpoint_fingerprint=f"shot{shot}") as run:
+            run.protect_field("u", u, (12, 2, 2), ((planes[0], 0, 0), u.shape))
+            run.protect_bytes("total", total.tobytes, per_rank="sum",
+                              load=lambda saved: np.copyto(total, np.frombuffer(saved, int)))
+            run.begin(**count(u), after_step=add)
+            while run.steps_done() < steps and run.step():
+                pass
+            run.end_here(for_now=True) if steps < 10 else run.step()
+            run.finish()
+    total = comm.allreduce(total[0])
+    if comm.rank == 0:
+        print(total // 66)"""
+
+
+def terms(program: str, root: Path, cuts: str, *steps: int) -> int:
+    return int(folders.start(program, root, cuts, *steps, machines=cuts.count(" ")).stdout)
+
+
+@pytest.mark.parametrize("steps, cuts", [(0, "0 4 8 12"), (3, "0 4 12")])
+def test_the_terms_of_step_0_count_once(steps: int, cuts: str, tmp_path: Path) -> None:
+    assert terms(SHOTS, tmp_path, "0 6 12", steps) == steps + 1
+    assert terms(SHOTS, tmp_path, cuts, 10) == 11
+
+
+def test_the_terms_of_a_shot_that_is_taken_again_count_once(tmp_path: Path) -> None:
+    program = SHOTS.replace("add(0)", "").replace(
+        "steps=10,", "steps=10, checkpoint_every_s=600 * shot, checkpoint_every_steps=0,")
+    assert terms(program, tmp_path, "0 6 12", 10, 3) == 13
+    assert terms(program, tmp_path, "0 4 8 12", 10, 10) == 20

@@ -6,5 +6,5 @@ if(SBX_FORTRAN AND SBX_PYTHON AND NOT SBX_LIBRARY_ONLY)
   set_target_properties(fortran_series_checks PROPERTIES
     RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   target_link_libraries(fortran_series_checks PRIVATE sbx::fortran)
-  sbx_pytest(test_erased_frames.py test_migration.py test_series.py)
+  sbx_pytest(test_erased_frames.py test_first_frames.py test_migration.py test_series.py)
 endif()

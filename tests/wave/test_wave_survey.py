@@ -207,11 +207,23 @@ def test_a_finished_survey_is_kept_whole(tmp_path: Path) -> None:
     assert max(out.glob("shot_0003/state_*/*")).read_bytes() == whole
 
 
+def test_gathers_of_other_steps_are_set_aside(tmp_path: Path) -> None:
+    run_file = write_survey(tmp_path, steps=4)
+    out = solve(run_file, tmp_path / "out", [1])
+    before = {path: path.read_bytes() for path in out.glob("shot_*/traces.*")}
+    solve(run_file, out, [1], steps=2)
+    assert len(before) == 6
+    for path, content in before.items():
+        assert (path.parent / "superseded" / path.name).read_bytes() == content
+
+
 def test_a_change_of_permissions_leaves_shots_finished(tmp_path: Path) -> None:
     run_file = write_survey(tmp_path, steps=2)
     out = solve(run_file, tmp_path / "out", [1])
     for path in out.glob("shot_*/*.*"):
         path.chmod(0o750)
+    assert skipped(solve(run_file, out, [1])) == [True] * 3
+    shutil.copytree(out.rename(tmp_path / "backup"), out)
     assert skipped(solve(run_file, out, [1])) == [True] * 3
     # A copy opens its shots, and so gets branches of their stores.
     assert skipped(solve(run_file, shutil.copytree(out, tmp_path / "copy"), [1])) == [False] * 3

@@ -85,6 +85,12 @@ std::string History::origin(std::int64_t step) const {
   return next == stretches_.begin() ? "" : fmt::format("{:016x}-{}", std::prev(next)->second, step);
 }
 
+bool History::includes(std::string_view origin) const {
+  return std::ranges::any_of(stretches_, [&](const auto& stretch) {
+    return origin.starts_with(fmt::format("{:016x}-", stretch.second));
+  });
+}
+
 void History::clear() {
   stretches_.clear();
   step_s_.clear();

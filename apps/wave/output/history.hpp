@@ -28,6 +28,8 @@ class History {
   /// Names the steps up to `step` as they were taken, so what follows from them has one content.
   /// Empty on other ranks than the root.
   [[nodiscard]] std::string origin(std::int64_t step) const;
+  /// Whether the steps that a text begins by naming so are among these.
+  [[nodiscard]] bool includes(std::string_view origin) const;
 
   /// Forgets the steps, but not the time that they took.
   void clear();

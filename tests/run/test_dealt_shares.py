@@ -171,15 +171,15 @@ SHOTS = """
             run.begin(**count(u), after_step=add)
             while run.steps_done() < steps and run.step():
                 pass
-            run.end_here(for_now=True) if steps < 10 else run.step()
+            run.end_here("for_now") if steps < 10 else run.step()
             run.finish()
     total = comm.allreduce(total[0])
     if comm.rank == 0:
-        print(total // 66)"""
+        print(total / 66)"""
 
 
-def terms(program: str, root: Path, cuts: str, *steps: int) -> int:
-    return int(folders.start(program, root, cuts, *steps, machines=cuts.count(" ")).stdout)
+def terms(program: str, root: Path, cuts: str, *steps: int) -> float:
+    return float(folders.start(program, root, cuts, *steps, machines=cuts.count(" ")).stdout)
 
 
 @pytest.mark.parametrize("steps, cuts", [(0, "0 4 8 12"), (3, "0 4 12")])

@@ -217,6 +217,12 @@ def test_gathers_of_other_steps_are_set_aside(tmp_path: Path) -> None:
         assert (path.parent / "superseded" / path.name).read_bytes() == content
 
 
+def test_the_run_files_spelling_leaves_shots_finished(tmp_path: Path) -> None:
+    run_file = write_survey(tmp_path, steps=2, archive="archive", checkpoint_every_steps=2)
+    out = solve(run_file, tmp_path / "out", [1])
+    assert skipped(solve(out / ".." / run_file.name, out, [1])) == [True] * 3
+
+
 def test_a_change_of_permissions_leaves_shots_finished(tmp_path: Path) -> None:
     run_file = write_survey(tmp_path, steps=2)
     out = solve(run_file, tmp_path / "out", [1])

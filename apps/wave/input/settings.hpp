@@ -37,6 +37,8 @@ struct Settings {
   std::optional<TableFile> shots_file;
   std::optional<TableFile> receivers_file;
   bool was_nearest_up_to_0_5 = false;  ///< Their default for `positions`, with no tables.
+  /// It is the same however the run file's path is spelled.
+  std::string archive_as_written;
   Model model;
   Index3 model_grid{};  ///< The model repeats from there on, if that is less than the grid.
   std::int64_t steps = 0;

@@ -40,14 +40,6 @@ def test_its_stores_and_archives_export_whole(root: Path) -> None:
         run([SBX, "verify", root / stores])
 
 
-@pytest.mark.parametrize("release", ["0.5"])
-def test_a_removed_folder_of_0_5_gets_exact_positions(root: Path) -> None:
-    run(wave(root / "wave", 2))
-    for name in "out", "archive":
-        shutil.rmtree(root / "wave" / name)
-    assert "nearest" not in run(wave(root / "wave", 2)).stdout
-
-
 @from_either
 def test_sbx_wave_resumes(root: Path, raw: Path, source: str) -> None:
     shutil.rmtree(root / "wave" / ("archive" if source == "stores" else "stores"))

@@ -224,6 +224,20 @@ def test_it_is_refused_with_the_cause(tmp_path: Path, name: str, write: Writer,
     assert message in refusal(start(run, tmp_path / "out", [1]))
 
 
+@pytest.mark.parametrize("way", [1, -1])
+def test_a_section_with_no_numbers_goes_by_its_coordinates(tmp_path: Path, way: int) -> None:
+    data = bytearray(b"\x40" * 3200 + bytes(400))
+    data[3216:3226] = np.array([15000, 0, 20, 0, 5], ">i2").tobytes()
+    for i in range(17)[::way]:
+        data += bytes(180) + (20 * i).to_bytes(4, "big") + bytes(56)
+        data += np.full(20, 1500 + i, ">f4").tobytes()
+    (tmp_path / "vp.sgy").write_bytes(data)
+    run = write_run(tmp_path, {**KEYS, "grid": [17, 1, 20], "steps": 1, "sources": [],
+                               "receivers_m": [], "model": {"file": "vp.sgy"}})
+    speeds = np.load(solve(run, tmp_path / "out", [1]) / "slice.npy")[1, :, 0]
+    assert np.allclose(speeds, 1500 + np.arange(17))
+
+
 def test_bytes_that_hold_no_line_numbers_do_not_settle_the_order(tmp_path: Path) -> None:
     segy(by_crossline=True)(tmp_path / "vp.sgy")
     model = {"file": "vp.sgy", "inline_byte": 221, "crossline_byte": 225}

@@ -13,8 +13,9 @@ import segyio
 
 from tests.launch.nodes import Nodes, wait_for
 from tests.support.mpirun import needs_open_mpi
-from tests.wave.solver import (Array, Keys, exact_outputs, refusal, relative_error, rough_speeds,
-                               small_shot, solve, solve_in_parts, start, summary, write_run)
+from tests.wave.solver import (Array, Keys, energies, exact_outputs, refusal, relative_error,
+                               rough_speeds, small_shot, solve, solve_in_parts, start, summary,
+                               write_run)
 
 SPEED, PEAK_HZ, DELAY_S = 2000.0, 25.0, 0.055
 RICKER = {"peak_hz": PEAK_HZ, "delay_s": DELAY_S, "amplitude": 1e9}
@@ -221,6 +222,18 @@ def test_the_run_files_spelling_leaves_shots_finished(tmp_path: Path) -> None:
     run_file = write_survey(tmp_path, steps=2, archive="archive", checkpoint_every_steps=2)
     out = solve(run_file, tmp_path / "out", [1])
     assert skipped(solve(out / ".." / run_file.name, out, [1])) == [True] * 3
+
+
+def test_a_resume_keeps_the_energy_under_a_free_surface(tmp_path: Path) -> None:
+    run_file = write_run(tmp_path, small_shot(
+        grid=[40, 14, 10], dt_s=0.0012, steps=500, free_surface=True, checkpoint_every_steps=500,
+        receivers_m=[], boundary={"kind": "periodic"}, spacing_m=[20.0] * 3,
+        model={"kind": "uniform", "speed_m_per_s": 2400},
+        sources=[{"position_m": [300, 140, 100], "peak_hz": 4, "delay_s": 0.4, "amplitude": 1e9}]))
+    exact = energies(solve(run_file, tmp_path / "exact", [1]) / "energy.csv")
+    for steps in 499, 500:
+        out = solve(run_file, tmp_path / "out", [1, 1], steps=steps, compress="always")
+    assert np.allclose(energies(out / "energy.csv"), exact, atol=1e-4 * exact[:, 1].max())
 
 
 def test_a_change_of_permissions_leaves_shots_finished(tmp_path: Path) -> None:

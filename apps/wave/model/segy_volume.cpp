@@ -59,6 +59,7 @@ class SegyVolume {
     }
     check_interval(file_.interval(), "its sample interval (byte 3217)");
     for (const int axis : {0, 1}) check_coordinates(axis);
+    for (const int axis : {0, 1}) orient_unnumbered(axis);
   }
 
   [[nodiscard]] std::vector<double> read(const Box& box) const {
@@ -87,9 +88,10 @@ class SegyVolume {
     std::int64_t stride = 1;  ///< In traces.
     double first = 0;
     double step = 0;
+    bool is_backwards = false;  ///< By its coordinates, as it has no numbers.
 
     [[nodiscard]] std::int64_t place(std::int64_t node) const {
-      return step < 0 ? count - 1 - node : node;
+      return step < 0 || is_backwards ? count - 1 - node : node;
     }
     [[nodiscard]] std::int64_t trace(std::int64_t node) const { return place(node) * stride; }
     [[nodiscard]] double number(std::int64_t node) const { return first + place(node) * step; }
@@ -253,6 +255,15 @@ class SegyVolume {
   /// From node 0 to the far end of an axis.
   [[nodiscard]] std::complex<double> side_m(int axis, int byte) const {
     return place_m(corners_[1 + axis], byte) - place_m(corners_[0], byte);
+  }
+
+  /// Turns an axis round if it runs mainly against the map's axis of that name.
+  void orient_unnumbered(int axis) {
+    const int byte = coordinate_byte();
+    if (byte == 0 || lines_[axis].step != 0) return;
+    const auto side = side_m(axis, byte) / (axis == 0 ? 1.0 : std::complex(0.0, 1.0));
+    lines_[axis].is_backwards = -side.real() > std::abs(side.imag());
+    corners_ = {corner(0, 0), corner(1, 0), corner(0, 1)};
   }
 
   void check_coordinates(int axis) const {

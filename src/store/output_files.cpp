@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/checksum.hpp"
+
 namespace sbx::checkpoint {
 namespace {
 
@@ -46,15 +48,63 @@ void put_stamped(const Store& out, Reached note, std::uint64_t nonce) {
   out.put(kReachedName, nonce, seal(note));
 }
 
+Reached last_list(const Store& out) try {
+  return unseal_if_whole<Reached>(out.read_record(kReachedName)).value_or(Reached{});
+} catch (const std::system_error& error) {
+  if (!is_gone(error.code())) throw;
+  return {};
+}
+
 /// Nothing unless the folder is a copy, and has a list.
 std::optional<Reached> list_of_original(const Store& out, const FileSystem::Status& stamp) {
-  try {
-    auto note = unseal_if_whole<Reached>(out.read_record(kReachedName));
-    if (note && !note->files.empty() && note->stamp_changed_ns != stamp.changed_ns) return note;
-  } catch (const std::system_error& error) {
-    if (!is_gone(error.code())) throw;
-  }
+  Reached note = last_list(out);
+  if (!note.files.empty() && note.stamp_changed_ns != stamp.changed_ns) return note;
   return std::nullopt;
+}
+
+using Versions = std::vector<std::uint64_t>;
+
+/// Empty if it cannot be read.
+Versions version_of(FileSystem& files, const Path& file, std::int64_t size) try {
+  constexpr std::int64_t kBlockBytes = 1 << 20;
+  std::uint64_t sum = 0;
+  for (std::int64_t offset = 0; offset < size; offset += kBlockBytes)
+    sum = base::checksum(files.read(file, offset, std::min(kBlockBytes, size - offset)), sum);
+  return {sum};
+} catch (const std::system_error&) {
+  return {};
+}
+
+/// Only the files that have changed are read, the smallest first. The save waits for that.
+void add_versions(const Store& out, Reached& note) {
+  constexpr std::size_t kMostVersions = 64;
+  constexpr std::int64_t kLeastCost = 64 << 10;
+  // Many new frames must not use up the share of the files that are overwritten.
+  std::int64_t bytes_for_new = 16 << 20;
+  std::int64_t bytes_for_overwritten = 256 << 20;
+
+  Reached last = last_list(out);
+  last.versions.resize(last.files.size());
+  std::map<std::string_view, std::size_t> places;
+  for (std::size_t i = 0; i < last.files.size(); ++i) places[last.files[i].name] = i;
+  std::ranges::stable_sort(note.files, {}, &Reached::File::size);
+  for (const Reached::File& file : note.files) {
+    const auto place = places.find(file.name);
+    const auto before = place == places.end() ? Reached::File{} : last.files[place->second];
+    Versions earlier = place == places.end() ? Versions() : std::move(last.versions[place->second]);
+    Versions& versions = note.versions.emplace_back();
+    std::int64_t& spare = file.size > before.size ? bytes_for_new : bytes_for_overwritten;
+    if (file.size == before.size && file.modified_ns == before.modified_ns) {
+      versions = std::move(earlier);
+    } else if (file.size > 0 && file.size <= spare) {
+      spare -= std::max(file.size, kLeastCost);
+      versions = version_of(out.files(), out.root().parent_path() / file.name, file.size);
+      if (versions.empty()) continue;
+      std::erase(earlier, versions.front());
+      versions.insert(versions.end(), earlier.begin(), earlier.end());
+      versions.resize(std::min(versions.size(), kMostVersions));
+    }
+  }
 }
 
 std::string note_name(std::uint64_t run) { return fmt::format("run-{:08x}", run >> 32); }
@@ -74,6 +124,7 @@ void list_output_files(const Store& out, const SetId& save, std::uint64_t nonce)
       note.files.push_back({file, status.size, status.modified_ns});
     return false;
   });
+  if (!note.files.empty()) add_versions(out, note);
   put_stamped(out, std::move(note), nonce);
 }
 
@@ -89,6 +140,16 @@ std::string stale_output_file(const Store& out) {
     if (!found || found->modified_ns < listed.modified_ns - slack_ns) return listed.name;
     const bool is_rewritten = shift_ns == 0 && found->modified_ns > listed.modified_ns;
     if (found->size < listed.size && !is_rewritten) return listed.name;
+  }
+  // In a copy that has lost the times, only its bytes can show that a file is an earlier one.
+  for (std::size_t i = 0; shift_ns >= kMostRoundedUp_ns && i < note->versions.size(); ++i) {
+    const Versions& versions = note->versions[i];
+    if (versions.size() < 2) continue;
+    const Path file = out.root().parent_path() / note->files[i].name;
+    const auto size = out.files().status_of(file).value_or(FileSystem::Status{}).size;
+    for (const std::uint64_t found : version_of(out.files(), file, size)) {
+      if (std::count(versions.begin() + 1, versions.end(), found) > 0) return note->files[i].name;
+    }
   }
   return "";
 }

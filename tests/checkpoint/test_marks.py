@@ -266,6 +266,9 @@ def test_a_copy_that_took_its_files_before_the_last_save_is_refused(
     before = files(tmp_path)
     assert "SBX_ACCEPT_GAP" in start(WRITES, tmp_path, copy, 30, *how.split(), code=64).stderr
     assert files(tmp_path) == before
+    if (how, flag) == ("rewrites", "-a"):
+        run(["cp", "-r", copy, tmp_path / "timeless"])
+        assert "SBX_ACCEPT_GAP" in start(WRITES, tmp_path, "timeless", 20, how, code=64).stderr
     run(["cp", flag, out, tmp_path / "whole"])
     assert "of step 20" in start(WRITES, tmp_path, "whole", 30, *how.split()).stderr
 

@@ -69,6 +69,9 @@ bool consistent(const PartList& list) {
 }
 
 bool consistent(const Roster& roster) { return !roster.groups.empty(); }
+bool consistent(const Reached& note) {
+  return note.versions.empty() || note.versions.size() == note.files.size();
+}
 bool consistent(const auto& /*record*/) { return true; }
 
 /// The lowest format that can hold the record.
@@ -96,6 +99,8 @@ std::uint32_t version_of(const Roster& roster) {
   return roster.failed.count == 0 ? 1 : 2;
 }
 
+std::uint32_t version_of(const Reached& note) { return note.versions.empty() ? 1 : 2; }
+
 std::uint32_t version_of(const auto& /*record*/) { return 1; }
 
 /// Visits what each format after the first appends to the one before.
@@ -107,6 +112,8 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
     if (version >= 4) visit(record.failed.steps);
     if (version >= 5) visit(record.archived_in);
     if (version >= 5) visit(record.archived);
+  } else if constexpr (std::derived_from<Record, Reached>) {
+    if (version >= 2) visit(record.versions);
   } else if constexpr (std::derived_from<Record, Manifest>) {
     if (version >= 2) visit(record.series);
     if (version < 3) return;

@@ -248,7 +248,7 @@ struct Mark {
 struct Reached {
   static constexpr std::string_view kMagic = "SBXREACH";
   static constexpr std::string_view kWhat = "list of files";
-  static constexpr std::uint32_t kLatest = 1;
+  static constexpr std::uint32_t kLatest = 2;
 
   struct File {
     std::string name;  ///< Relative to the folder.
@@ -261,6 +261,9 @@ struct Reached {
   std::int64_t stamp_modified_ns = 0;
   std::int64_t stamp_changed_ns = 0;
   std::vector<File> files{};
+  /// For each of those, the checksums that it had at the last saves which found it changed, the
+  /// latest first. Empty for one that was not read. From format 2 on.
+  std::vector<std::vector<std::uint64_t>> versions{};
 
   static auto fields(auto& s) {
     return std::tie(s.save, s.stamp_modified_ns, s.stamp_changed_ns, s.files);

@@ -25,11 +25,14 @@ class Environments {
     }
   }
 
-  /// Whether most neighbours have left the job, and one is back with another environment.
+  /// Whether a member has left the job, and is back with another environment.
+  [[nodiscard]] bool has_changed() const {
+    return std::ranges::any_of(peers_, [](const auto& entry) { return entry.second.changed; });
+  }
+
+  /// Whether, besides, most neighbours have left it.
   [[nodiscard]] bool is_left_over(const Watch& watch, Time now) const {
-    if (std::ranges::none_of(peers_, [](const auto& entry) { return entry.second.changed; })) {
-      return false;
-    }
+    if (!has_changed()) return false;
     int lead_of_survivors = 1;
     for (const auto& [member, peer] : watch.peers()) {
       if (!peer.neighbour) continue;

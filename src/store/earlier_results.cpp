@@ -2,14 +2,25 @@
 
 #include <fmt/format.h>
 
+#include "base/checksum.hpp"
+
 namespace sbx::checkpoint {
 
 Path place_aside(const Path& archive, std::uint64_t run) {
   return archive / kEarlierFolder / fmt::format("{:08x}", run >> 32);
 }
 
-void set_aside(const Store& archive, const BranchFiles& result) {
-  const Path root = place_aside(archive.root(), result.founder.run());
+std::uint64_t key_of_folder(const std::string& folder) {
+  return base::checksum(std::as_bytes(std::span(folder)));
+}
+
+std::string find_by_key(const Store& archive, std::uint64_t run, std::uint64_t key) {
+  const Store aside(archive.files(), place_aside(archive.root(), key));
+  return aside.inventory().holds_run(run) ? place_aside({}, key) : Path();
+}
+
+void set_aside(const Store& archive, const BranchFiles& result, std::uint64_t key) {
+  const Path root = place_aside(archive.root(), key);
   BranchFiles pieces = result;
   pieces.manifests.clear();
   archive.branch(root, pieces);

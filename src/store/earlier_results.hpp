@@ -9,9 +9,13 @@ namespace sbx::checkpoint {
 inline constexpr const char* kEarlierFolder = "earlier";
 
 Path place_aside(const Path& archive, std::uint64_t run);
+/// With no `SBX_STORE` a copy has its original's id, so this stands in the place of RUN.
+std::uint64_t key_of_folder(const std::string& folder);
 /// Links the files there, durably. The caller may then delete them from `archive`.
-void set_aside(const Store& archive, const BranchFiles& result);
+void set_aside(const Store& archive, const BranchFiles& result, std::uint64_t key);
 /// Where that `Incarnation::run` lies, relative to `archive`. Empty if it was not set aside.
 std::string find_set_aside(const Store& archive, std::uint64_t run);
+/// The same for a run that was set aside under this key.
+std::string find_by_key(const Store& archive, std::uint64_t run, std::uint64_t key);
 
 }  // namespace sbx::checkpoint

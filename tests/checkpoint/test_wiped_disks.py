@@ -258,6 +258,20 @@ def test_a_copy_leaves_its_original_an_archive(tmp_path: Path, wipes_first: bool
     assert exported(tmp_path, "archive", stores="archive").min() == 40
 
 
+def test_so_does_a_copy_with_its_stores_inside(tmp_path: Path) -> None:
+    def extend(folder: str, steps: int) -> str:
+        return start('    del os.environ["SBX_STORE"]' + COUNTER, tmp_path, folder, steps, -1,
+                     "checkpoint_archive=archive").stderr
+
+    extend("shot", 10)
+    shutil.copytree(tmp_path / "shot", tmp_path / "longer")
+    extend("longer", 40)
+    for folder, held, steps in ("shot", 10, 20), ("longer", 40, 40), ("shot", 20, 20):
+        for store in tmp_path.glob(f"{folder}/store-*"):
+            shutil.rmtree(store)
+        assert f"checkpoint of step {held}" in extend(folder, steps)
+
+
 @pytest.mark.parametrize("is_open", [True, False])
 def test_a_stop_archives_the_earlier_passes_result(tmp_path: Path, is_open: bool) -> None:
     program = """

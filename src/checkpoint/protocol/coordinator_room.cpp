@@ -44,7 +44,8 @@ Task<> Coordinator::gather_states() {
   std::map<SetId, PieceSet> states = std::exchange(spread_, {});
   for (auto& state : states) {
     std::vector<Need> needs = needs_of(state.second, {copies, copies});
-    co_await cluster_.shed_copies(std::move(needs), Place::machine);
+    auto work = cluster_.shed_copies(std::move(needs), Place::machine);
+    co_await work;
   }
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 namespace sbx::checkpoint {
 namespace {
@@ -255,8 +256,11 @@ Task<> Replicas::replace_copies(std::vector<Held>& sets, std::vector<Need> needs
     required.push_back(need);
     required.back().quota.wanted = need.quota.least;
   }
-  co_await cluster_->replicate(std::move(required), none, origin, cluster_->long_deadline_s());
-  co_await cluster_->replicate(std::move(needs), none, origin, cluster_->long_deadline_s());
+  const std::array rounds{&required, &needs};
+  for (std::vector<Need>* round : rounds) {
+    auto work = cluster_->replicate(std::move(*round), none, origin, cluster_->long_deadline_s());
+    co_await work;
+  }
   replaced_ += replaced;
 }
 
@@ -323,7 +327,8 @@ Task<> Replicas::shed() {
     }
     if (!entries_.contains(id) || in_repair_.contains(id)) continue;
     remember(held);
-    co_await cluster_->delete_copies(std::move(surplus), Place::machine);
+    auto deletion = cluster_->delete_copies(std::move(surplus), Place::machine);
+    co_await deletion;
   }
 }
 

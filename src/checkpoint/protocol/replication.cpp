@@ -90,7 +90,8 @@ Task<bool> Cluster::shed_copies(std::vector<Need> needs, Place place) {
   std::map<int, std::vector<PieceId>> surplus;
   for (const Need& need : needs) choose_surplus(need, surplus);
   if (surplus.empty()) co_return false;
-  co_await delete_copies(std::move(surplus), place);
+  auto deletion = delete_copies(std::move(surplus), place);
+  co_await deletion;
   co_return true;
 }
 

@@ -1,7 +1,8 @@
 // The protocol's state machines are coroutines: they read in order, and do no I/O of their own.
 //
 // GCC 12 destroys an aggregate or a closure twice if it is a temporary inside a `co_await`
-// expression (bug 99576), so such arguments always get a name first.
+// expression (bug 99576), so such arguments always get a name first. So does a task that is
+// given a moved argument: see journal/bugs/moved-argument-in-co-await.md.
 #pragma once
 
 #include <coroutine>

@@ -69,7 +69,7 @@ module sbx_runs
     procedure, private :: input_address, input_address_int32
     generic :: input => input_address, input_address_int32
     include "typed_generics.inc"
-    procedure :: allow_nan
+    procedure :: allow_nan, independent
     procedure :: set_per_rank, no_inputs, no_results, no_stale_ghosts, end_here, save_next
     procedure :: restore, keep, recall
     procedure :: solve, begin, steps_done, record, traces
@@ -429,6 +429,12 @@ contains
     class(sbx_run), intent(in) :: run
     integer, intent(out), optional :: status
     call report(c_no_results(run%handle), status)
+  end subroutine
+
+  subroutine independent(run, status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(out), optional :: status
+    call report(c_independent(run%handle), status)
   end subroutine
 
   subroutine end_here(run, ending, status)

@@ -337,6 +337,10 @@ sbx_status sbx_no_inputs(sbx_run* run);
  * with checkpoints off then takes no test steps. */
 sbx_status sbx_no_results(sbx_run* run);
 
+/* Your word that the body uses nothing of other runs, but for the frames and kept arrays that it
+ * reads while this run is open. The run then keeps its results when an earlier one changes. */
+sbx_status sbx_independent(sbx_run* run);
+
 /* Your word that the program fills a ghost cell before it reads it, also in its output and after
  * its loop. The run then resumes on other boxes, and sbx may set stale ghosts to NaN. */
 sbx_status sbx_no_stale_ghosts(sbx_run* run);

@@ -2,10 +2,14 @@
 
 A model that tested 0.5 (loops) found `inner_run_of_lossy_outer_refused`. After one stop, every start gave 64.
 
-**Cause.** The outer run's lossy step does not repeat. The inner run was taken again if that had changed its first state, but refused if it had changed its source or medium.
+**Cause.** The outer run's lossy save and step do not repeat, so the inner run met another source.
 
-**Fix.** `Checks::doubt_for_new_noise` serves both.
+A first fix took the inner run again for any difference. Models that tested it found an edit in the outer sum (`edited_inner_run_is_mixed_in`). A limit of ten tolerances then refused a misfit, which magnifies the noise (`adjoint_of_residual_refused`).
+An inner run that outlasted a job began anew in each (`inner_run_of_lossy_outer_never_ends`).
 
-A model that tested the fixes for 0.6 found that this let an edited inner run into the outer sum (`edited_inner_run_is_mixed_in`). So the problem's outline must be within ten of the outer run's tolerances. A misfit that magnifies the noise is thus still refused (`adjoint_of_residual_refused`). An inner run that outlasts every job still never ends (`inner_run_of_lossy_outer_never_ends`).
+**Fix.** Once a run has had an inner run, the save that `save_next` asks for and the step after it are exact. The inner run stores a digest of the outer state. If that comes back, any difference is an edit, and is refused.
 
-**Test.** `tests/run/test_outlived_results.py`: `test_an_inner_run_whose_source_has_new_noise_is_taken_again`. **Cost.** That inner run loses its saved steps.
+sbx cannot foresee the first inner run. But the outer one then has no older result to mix it with, so it is taken again for any difference. That happens once, since the step after the resume is exact.
+The launcher's own restart has no edit either. The limit of ten tolerances remains for the rest, such as an outer run with an inner one in every step, and only refuses.
+
+**Test.** `tests/run/test_outlived_results.py`: the tests of the first and of a later inner run. **Cost.** One lossless save and one exact step for each inner run that `save_next` announces.

@@ -7,5 +7,6 @@ A model that tested 0.5 (saves) found `kept_array_scaled_again_at_each_start`. T
 **Fix.** That is refused after the end too, unless the same start has first kept the array anew.
 
 A model that tested the fixes for 0.6 found `kept_array_scaled_before_finish`. So the refusal begins as the loop ends.
+It also found `comparing_with_kept_result_refused`. So a protected array may replace it, if that has the bits which the last step left.
 
-**Test.** `tests/run/test_stored_results.py`: `test_a_result_is_not_replaced_by_what_was_made_from_it`. **Cost.** A program that recalls the array only to compare looks the same, and needs another name too (`comparing_with_kept_result_refused`).
+**Test.** `tests/run/test_stored_results.py`: `test_a_result_is_not_replaced_by_what_was_made_from_it`. **Cost.** A program that recalls the array only to compare, and keeps other values than its state, needs another name too.

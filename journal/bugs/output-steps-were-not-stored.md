@@ -10,8 +10,10 @@ One that tested a trial fix found `partners_output_steps_unseen`.
 The trial fix always started over. That doubled the steps of a loop whose `after_step` only prints (`snapshot_cadence_costs_all_steps`), and ended one that had erased its input (`extended_migration_needs_erased_frames`).
 So a fingerprint vouches for sums, and a run that has erased frames is refused in place of starting over. A store of 0.5 does not say its steps, and is taken to have the first that it is given.
 
-A model that tested the fixes for 0.6 found that a mistyped list hid the finished result (`mistyped_output_steps_cost_the_result`). So the list is part of the request, where it matters. A fingerprint that only names the shot still lets a wrong sum by (`fingerprint_keeps_old_last_output`).
+A model that tested the fixes for 0.6 found that a mistyped list hid the finished result (`mistyped_output_steps_cost_the_result`). So the list is part of the request, where it matters.
 
-So does the first extension of a store of 0.5 (`upgraded_extension_keeps_old_last_output`).
+It also found `fingerprint_keeps_old_last_output`. So sbx compares the sums before and after each output, until one has changed. No fingerprint vouches for that.
+An output that reads and stores its own results counts as such a change (`kept_sum_keeps_old_last_output`).
+And it found `upgraded_extension_keeps_old_last_output`. So an extended store of 0.5 starts over if the list names the new last step, and not the old.
 
-**Test.** `tests/run/test_stored_results.py`: the first three tests. **Cost.** With `at = {1, steps}`, an extension may take all steps again.
+**Test.** `tests/run/test_stored_results.py`: the first five tests, and `tests/release/test_results_of_0_5.py`. **Cost.** With `at = {1, steps}`, an extension may take all steps again. An output that changes no sum costs two checksums of them.

@@ -122,12 +122,6 @@ struct Forerunner {
   /// A digest of the folders that it had read itself, or 0. The record has this apart, and only
   /// since version 9.
   std::uint64_t inputs = 0;
-  /// The rest since version 14. Its results were in the program's memory, or in a file.
-  bool may_be_read = false;
-  std::uint64_t run = 0;  ///< These two are its `Pass`.
-  std::int64_t steps_given_up = 0;
-  Loss loss{};
-  bool is_last = false;  ///< Of the runs with results, in this start. It is not stored.
   static auto fields(auto& s) { return std::tie(s.folder, s.outline, s.was_read_early); }
 };
 

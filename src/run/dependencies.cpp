@@ -25,7 +25,6 @@ constexpr std::int64_t kEveryVersion = std::numeric_limits<std::int64_t>::max();
 struct Problem {
   Outline outline;
   std::set<std::string> bytes;
-  std::optional<RunOutcome> outcome{};
 };
 
 struct Process {
@@ -42,8 +41,6 @@ struct Process {
   std::map<fs::path, Problem> problems;
   std::vector<fs::path> order;       ///< In which their solvers were given.
   std::vector<fs::path> read_early;  ///< With no run open that could have used it.
-  /// The latest of those, and of the runs with files. sbx does not see who uses their results.
-  std::vector<fs::path> at_hand;
 };
 
 /// Never destroyed, since a run may be static.
@@ -54,37 +51,6 @@ Process& process() {
 
 /// It ends in a separator, so that a folder has one spelling.
 fs::path normal(const fs::path& folder) { return (folder / "").lexically_normal(); }
-
-void add_latest(std::vector<fs::path>& list, const fs::path& folder) {
-  if (std::ranges::count(list, folder) > 0) return;
-  if (list.size() == kMostEarlyReads) list.erase(list.begin());
-  list.push_back(folder);
-}
-
-std::set<std::string> kinds_in(const fs::path& folder) {
-  const auto found = process().problems.find(folder);
-  if (found == process().problems.end()) return {};
-  return found->second.outcome.value_or(RunOutcome{}).kinds;
-}
-
-/// Whether a run with results of these `kinds` belongs to a later shot than the `source`. It does
-/// if a run with its kinds is like the source, began the job's first shot, or lies between the
-/// source and the next run like that.
-bool is_next_shot(const std::set<std::string>& kinds, const fs::path& source) {
-  const auto its = kinds_in(source);
-  bool is_in_range = true;
-  bool has_passed = false;
-  bool has_its_like = false;
-  for (const fs::path& folder : process().order) {
-    const auto& run = process().problems.at(folder).outcome;
-    if (!run) continue;
-    has_its_like |= is_in_range && std::ranges::includes(run->kinds, kinds);
-    if (run->kinds != its) continue;
-    if (has_its_like) return true;
-    is_in_range = has_passed = has_passed || folder == source;
-  }
-  return kinds.empty();
-}
 
 bool has_results(const fs::path& folder) {
   const auto arrays = process().array_steps.find(folder);
@@ -222,9 +188,10 @@ void Dependencies::note_read(const std::string& array, std::int64_t step) const 
       *input = {name, *pass_, input->is_scratch || input->pass.run != pass_->run, true};
     }
   }
-  if (has_reader) return;
-  add_latest(process().read_early, folder_);
-  add_latest(process().at_hand, folder_);
+  auto& early = process().read_early;
+  if (has_reader || std::ranges::count(early, folder_) > 0) return;
+  if (early.size() == kMostEarlyReads) early.erase(early.begin());
+  early.push_back(folder_);
 }
 
 void Dependencies::note_recall(Recall recall, bool is_same_pass) const {
@@ -253,14 +220,6 @@ void Dependencies::note_problem(const std::optional<Outline>& outline,
   for (const ClientData& item : bytes) problem.bytes.insert(item.name);
 }
 
-void Dependencies::note_outcome(RunOutcome outcome, bool has_files) const {
-  const std::scoped_lock lock(process().mutex);
-  const auto problem = process().problems.find(folder_);
-  if (problem == process().problems.end()) return;
-  problem->second.outcome = std::move(outcome);
-  if (has_files) add_latest(process().at_hand, folder_);
-}
-
 // The next shot has not used what was read of the last one for its output. An image that is summed
 // between the steps is in `Bytes` that the forward run does not have.
 void Dependencies::find_forerunners(std::span<const ClientData> bytes) {
@@ -284,23 +243,10 @@ void Dependencies::find_forerunners(std::span<const ClientData> bytes) {
     return true;
   });
   if (!has_last) add(*last, false);
-  if (!has_last) forerunners_.back().is_last = true;
-  for (const fs::path& folder : process().at_hand) {
-    const auto source = process().problems.find(folder);
-    if (source == process().problems.end() || folder == folder_) continue;
-    const std::string name = folder.lexically_relative(folder_);
-    if (std::ranges::count(forerunners_, name, &Forerunner::folder) == 0) add(folder, false);
-    Forerunner& one = *std::ranges::find(forerunners_, name, &Forerunner::folder);
-    one.may_be_read = true;
-    one.run = process().passes[folder].run;
-    one.steps_given_up = process().passes[folder].steps_given_up;
-    one.loss = source->second.outcome.value_or(RunOutcome{}).loss;
-  }
 }
 
 // A program may skip a forward run, so only one that comes just as that one did takes its place.
-fs::path Dependencies::successor_of(const Forerunner& old,
-                                    const std::set<std::string>* kinds) const {
+fs::path Dependencies::successor_of(const Forerunner& old) const {
   const auto is_here = [&](const auto& run) {
     return is_same_problem(run.second.outline, old.outline);
   };
@@ -310,13 +256,10 @@ fs::path Dependencies::successor_of(const Forerunner& old,
       return is_same_problem(one.outline, now.outline);
     };
     fs::path folder = normal(folder_ / now.folder);
-    const bool comes_alike = kinds != nullptr     ? now.may_be_read && !is_next_shot(*kinds, folder)
-                             : old.was_read_early ? now.was_read_early
-                                                  : (now.is_last || now.was_read_early) &&
-                                                        !process().read.contains(folder);
     // A backward run may have the arrays of a forward run, and results that are final.
     if (now.outline.kind == old.outline.kind && !is_other_stage(folder, old.inputs, folder_) &&
-        std::ranges::none_of(leeway_->forerunners, is_known) && comes_alike) {
+        std::ranges::none_of(leeway_->forerunners, is_known) &&
+        (old.was_read_early ? now.was_read_early : !process().read.contains(folder))) {
       return folder;
     }
   }
@@ -334,33 +277,6 @@ std::string Dependencies::why_early_read_is_stale() const {
         normal(folder_ / old.folder).string(), now.string());
   }
   return "";
-}
-
-auto Dependencies::find_changed_source(const std::set<std::string>& kinds, bool is_continued) const
-    -> Change {
-  const std::scoped_lock lock(process().mutex);
-  for (const Forerunner& old : leeway_->forerunners) {
-    if (!old.may_be_read) continue;
-    fs::path changed = successor_of(old, &kinds);
-    if (is_continued && changed != normal(folder_ / old.folder)) changed.clear();
-    const bool is_other_problem = !changed.empty();
-    for (const auto& [folder, problem] : process().problems) {
-      if (!problem.outcome || !is_same_problem(problem.outline, old.outline)) continue;
-      const Pass now = process().passes[folder];
-      const bool serves = now.run == old.run ? now.steps_given_up == old.steps_given_up
-                                             : !exceeds(old.loss, problem.outcome->allowed);
-      changed = serves ? "" : folder;
-      if (serves) break;
-    }
-    if (changed.empty() || is_next_shot(kinds, changed)) continue;
-    // One that is seen to read its own forward run has not read those of other shots.
-    const auto is_its_like = [&](const Input& input) {
-      const fs::path folder = normal(folder_ / input.folder);
-      return folder != changed && kinds_in(folder) == kinds_in(changed);
-    };
-    if (std::ranges::none_of(leeway_->inputs, is_its_like)) return {changed, is_other_problem};
-  }
-  return {};
 }
 
 void Dependencies::note_arrays(

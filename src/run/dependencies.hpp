@@ -20,13 +20,6 @@
 
 namespace sbx::run {
 
-/// What the steps of a run have left for later ones.
-struct RunOutcome {
-  Loss loss{};
-  Loss allowed{};                 ///< By this start.
-  std::set<std::string> kinds{};  ///< Of its results.
-};
-
 /// One for each run. They know each other within a process.
 class Dependencies {
  public:
@@ -57,8 +50,6 @@ class Dependencies {
 
   /// Its problem, if that is known, and its `Bytes`.
   void note_problem(const std::optional<Outline>& outline, std::span<const ClientData> bytes) const;
-  /// Its steps count. Any later run may read its files, if it `has_files`.
-  void note_outcome(RunOutcome outcome, bool has_files) const;
   /// Once, at the restore of a run with these `bytes`.
   void find_forerunners(std::span<const ClientData> bytes);
   /// The steps from here on go with those.
@@ -79,14 +70,6 @@ class Dependencies {
   /// Why the restored steps may be out of date, if they came after a read of another problem's
   /// results than this start has read. Else nothing.
   [[nodiscard]] std::string why_early_read_is_stale() const;
-  struct Change {
-    std::string folder{};  ///< Empty if there is none.
-    bool is_other_problem = false;
-  };
-  /// Of a run that results of these `kinds` may have been made from unseen. A run that
-  /// `is_continued` may go on with the results in another folder.
-  [[nodiscard]] Change find_changed_source(const std::set<std::string>& kinds,
-                                           bool is_continued) const;
   /// A refusal if a kept array that they have read has been replaced in later steps of its run.
   /// Collective.
   [[nodiscard]] std::string why_overtaken() const;
@@ -102,9 +85,7 @@ class Dependencies {
   void note_recall(Recall recall, bool is_same_pass) const;
   [[nodiscard]] bool is_foreign(const Input& input) const;
   /// The folder of a run that has another problem than this one had, in its place. It may be empty.
-  /// With `kinds`, it is one that such results may have been made from unseen.
-  [[nodiscard]] std::filesystem::path successor_of(
-      const Forerunner& old, const std::set<std::string>* kinds = nullptr) const;
+  [[nodiscard]] std::filesystem::path successor_of(const Forerunner& old) const;
 
   const comm::Communicator* comm_;
   std::filesystem::path folder_;  ///< As rank 0 has it.

@@ -32,6 +32,7 @@ class CTasks : public testing::Test {
     sbx_check(sbx_protect_field_with_halo(run, &field, {{0, 0, 1}, {0, 0, 1}}));
     sbx_check(sbx_no_inputs(run));
     sbx_check(sbx_no_stale_ghosts(run));
+    sbx_check(sbx_independent(run));
   }
   void TearDown() override { sbx_run_destroy(run); }
 

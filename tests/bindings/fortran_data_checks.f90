@@ -229,6 +229,7 @@ contains
       halo=[2, 0, 1], halo_after=[3, 0, 1])
     call run%no_inputs()
     call run%no_stale_ghosts()
+    call run%independent()
     call run%allow_nan("traces")
     call run%plan_tasks(source_count=0, receivers=pack([1], rank == 0), start=.true.)
     begun_at = -1

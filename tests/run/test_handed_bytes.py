@@ -211,12 +211,19 @@ def test_a_stack_is_known_beside_a_header_and_in_a_loop_on_end_step(habit: str,
         assert "other bytes in image" in images(tmp_path, shots, habit, code=64)
 
 
+@pytest.fixture
+def independent_shots(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SBX_INDEPENDENT_RUNS", "1")
+
+
+@pytest.mark.usefixtures("independent_shots")
 @pytest.mark.parametrize("habits", ["header fresh", "own resets"])
 def test_a_shots_own_image_is_not_taken_for_such_a_stack(habits: str, tmp_path: Path) -> None:
     images(tmp_path, "4 5 6", *habits.split())
     assert images(tmp_path, "4 3 6 5" if "resets" in habits else "3 4 6 5", *habits.split()) == "50"
 
 
+@pytest.mark.usefixtures("independent_shots")
 def test_a_shot_in_front_of_a_loop_on_end_step_needs_the_image_cleared_before_the_restore(
         tmp_path: Path) -> None:
     images(tmp_path, "4 5 6", "own", "resets")

@@ -65,31 +65,44 @@ def test_so_does_a_leader_for_a_window_that_it_skips(tmp_path: Path) -> None:
     assert told(windows, tmp_path / "job", "off") == right
 
 
-def test_an_inner_run_whose_source_has_new_noise_is_taken_again(tmp_path: Path) -> None:
-    program = SWAP + """
+# The inner runs' source magnifies the outer one's noise. Takes the step after which it leaves.
+MISFITS = SWAP + """
     with sbx.exit_on_error(), open_run("outer", compress="always", tolerance=0.03) as outer:
+        solver = swapping(outer, u)
+        observed = u.copy()
         def body(n):
-            if n == 49:
+            if n in (39, 79):
                 outer.save_next()
-            if n != 50:
+            if n not in (40, 80):
                 return
-            w = -u if "edit" in words else u
-            with open_run("inner") as inner:
+            w = observed - u if "edit" in words else u - observed
+            v[...] = 0
+            with open_run(f"inner{n}") as inner:
                 inner.protect_field("v", v, *where)
                 inner.solve(**count(v) | dict(advance=lambda s: np.add(v, s[0] * w, out=v)))
-            assert np.allclose(v, 100 * u, rtol=1e-12)
-            if "leave" in words:
+            assert w.any() and np.allclose(v, 100 * w, rtol=1e-12, atol=0)
+            if n == int(words[0]):
                 sys.exit()
-        outer.solve(**swapping(outer, u), after_step=body)"""
-    folders.start(program, tmp_path, "leave")
-    assert "another problem" in folders.start(program, tmp_path, "edit", code=64).stderr
-    assert "starts over" in folders.start(program, tmp_path).stderr
+        outer.solve(**solver, after_step=body)"""
+
+
+def test_the_first_inner_run_is_taken_again_once_for_new_noise(tmp_path: Path) -> None:
+    folders.start(MISFITS, tmp_path, 40)
+    assert "starts over" in folders.start(MISFITS, tmp_path, 40).stderr
+    assert "starts over" not in folders.start(MISFITS, tmp_path, 0).stderr
+
+
+def test_a_later_inner_run_meets_the_same_field_so_an_edit_shows(tmp_path: Path) -> None:
+    folders.start(MISFITS, tmp_path, 80)
+    assert "another problem" in folders.start(MISFITS, tmp_path, 0, "edit", code=64).stderr
+    assert "starts over" not in folders.start(MISFITS, tmp_path, 0).stderr
 
 
 # Takes the route, the forward runs' compress, and the seed of each shot.
 STAGES = """
+    del os.environ["SBX_STORE"]
     for shot, seed in enumerate(words[2:]):
-        with sbx.exit_on_error(), open_run(f"forward{seed}", compress=words[1]) as run:
+        with sbx.exit_on_error(), open_run(f"forward{shot}", compress=words[1]) as run:
             if words[0] == "file":
                 file = sbx.Stream(run, "last")
                 store = lambda n: file.append_field(n, u, *where)
@@ -97,17 +110,21 @@ STAGES = """
                 store = lambda n: run.keep("last", u, *where)
             run.output_steps(at=[100])
             run.solve(**swapping(run, u, int(seed)), after_step=store)
-            if words[0] == "memory":
+            if words[0] == "recall":
                 run.recall("last", u, *where)
         with sbx.exit_on_error(), open_run(f"backward{shot}", 10, compress="off") as run:
-            run.solve(**swapping(run, v), after_step=lambda n: run.keep("image", u * v, *where))
+            if words[0] == "independent":
+                run.independent()
+            run.solve(**swapping(run, v), after_step=lambda n: run.keep(
+                "image", v if words[0] == "own" else u * v, *where))
             run.recall("image", image, *where)
             assert shot == 0 or run.statistics().steps_given_up == 0"""
 
 
-@pytest.mark.parametrize("route", ["file", "memory"])
+@pytest.mark.parametrize("route", ["file", "recall", "memory"])
 def test_a_later_stage_follows_what_it_may_have_read(route: str, tmp_path: Path) -> None:
     last = told(STAGES, tmp_path / "job", f"{route} always 1")
+    shutil.rmtree(tmp_path / "job/forward0")
     for words in f"{route} always 2", f"{route} off 2":
         right = told(STAGES, tmp_path / words, words)
         assert right != last
@@ -117,16 +134,84 @@ def test_a_later_stage_follows_what_it_may_have_read(route: str, tmp_path: Path)
 def test_a_stage_that_may_start_over_for_ever_is_asked(
         tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     told(STAGES, tmp_path, "file off 1")
+    shutil.rmtree(tmp_path / "forward0")
     image = told(STAGES, tmp_path, "file off 2")
+    shutil.rmtree(tmp_path / "forward0")
     refusal = folders.start(SWAP + STAGES + TELL, tmp_path, "file", "off", 3, code=64)
-    assert "SBX_ACCEPT_CHANGED_RUNS=1" in refusal.stderr
+    assert "SBX_INDEPENDENT_RUNS=1" in refusal.stderr
     for word in "1", "":
-        monkeypatch.setenv("SBX_ACCEPT_CHANGED_RUNS", word)
+        monkeypatch.setenv("SBX_INDEPENDENT_RUNS", word)
         assert told(STAGES, tmp_path, "file off 3") == image
 
 
-def test_a_later_shot_does_not(tmp_path: Path) -> None:
-    assert told(STAGES, tmp_path, "file off 1 2") == told(STAGES, tmp_path, "file off 3 2")
+@pytest.mark.parametrize("kind", ["own", "independent"])
+def test_a_later_shot_keeps_its_results(kind: str, tmp_path: Path) -> None:
+    image = told(STAGES, tmp_path, f"{kind} off 1 2")
+    shutil.rmtree(tmp_path / "forward0")
+    assert told(STAGES, tmp_path, f"{kind} off 3 2") == image
+
+
+# A loop on end_step sums the shots' fields from memory. Takes the step at which it leaves, and the
+# shots' seeds.
+STACK = """
+    del os.environ["SBX_STORE"]
+    fields = np.zeros(u.shape)
+    for seed in words[1:]:
+        with sbx.exit_on_error(), open_run(f"shot{seed[-1]}", 2, compress="off") as run:
+            run.solve(**swapping(run, u, int(seed)))
+        fields += u
+    with sbx.exit_on_error(), open_run("stack", 4, checkpoint_fingerprint="stack") as run:
+        run.protect_field("v", v, *where)
+        run.protect_image("image", image, *where)
+        for n in range(run.restore(), 4):
+            if n == int(words[0]):
+                sys.exit()
+            v += 1
+            image += fields
+            run.save_next()
+            run.end_step()
+        run.finish()
+    assert len(words) == 1 or np.allclose(image, 4 * fields)"""
+
+
+def test_a_stack_follows_the_first_of_many_shots(tmp_path: Path) -> None:
+    folders.start(SWAP + STACK, tmp_path, -1, *range(10))
+    shutil.rmtree(tmp_path / "shot0")
+    for code in 70, 0:
+        folders.start(SWAP + STACK, tmp_path, -1, 10, *range(1, 10), code=code)
+
+
+def test_steps_survive_runs_that_are_skipped_repeated_or_replaced(tmp_path: Path) -> None:
+    folders.start(SWAP + STACK, tmp_path, 3, 1)
+    assert "run.independent()" in folders.start(SWAP + STACK, tmp_path, -1, 2, code=64).stderr
+    shutil.rmtree(tmp_path / "shot1")
+    folders.start(SWAP + STACK, tmp_path, -1, 1)
+    folders.start(SWAP + STACK, tmp_path, -1)
+
+
+def test_a_run_is_not_made_from_those_that_came_after_it(tmp_path: Path) -> None:
+    windows = """
+    for seed in words:
+        with sbx.exit_on_error(), open_run(f"window{seed}", 2, compress="off") as run:
+            run.solve(**swapping(run, u, int(seed)),
+                      after_step=lambda n: run.keep("image", u * u, *where))
+            assert run.statistics().steps_given_up == 0"""
+    for seeds in "1 2", "2 3", "3 4", "4 3 2 1":
+        told(windows, tmp_path, seeds)
+
+
+def test_the_final_field_may_replace_an_array_that_was_recalled(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run("run", int(words[0])) as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u))
+        if words[1:]:
+            run.recall("final", eval(words[1]), *where)
+        run.keep("final", u, *where)"""
+    folders.start(program, tmp_path, 4)
+    folders.start(program, tmp_path, 6, "v")
+    assert "read and then replaced" in folders.start(program, tmp_path, 8, "u", code=64).stderr
+    assert (folders.exported(tmp_path, "run", "final") == 6).all()
 
 
 def old_stores(root: Path) -> list[dict[str, str]]:

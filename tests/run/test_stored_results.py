@@ -25,7 +25,7 @@ OUTPUT = """
         def output(n):
             while "partner" in words and partner.steps_done() < n:
                 partner.step()
-            total[...] += n
+            total[...] += n * ("idle" not in words)
             if table is not None:
                 table.append(n, f"{n} ")
             if "stop" in words:
@@ -42,7 +42,7 @@ def output(root: Path, words: str, code: int = 0) -> str:
     return result.stderr if code else result.stdout.strip()
 
 
-@pytest.mark.parametrize("habits", ["", "partner", "named stream"])
+@pytest.mark.parametrize("habits", ["", "partner", "named", "named partner", "named stream"])
 def test_an_extension_keeps_no_output_of_the_old_last_step(habits: str, tmp_path: Path) -> None:
     assert output(tmp_path, f"out 15 10 {habits}") == "25 0"
     assert output(tmp_path, f"out 30 10 {habits}") == "60 15"
@@ -50,10 +50,31 @@ def test_an_extension_keeps_no_output_of_the_old_last_step(habits: str, tmp_path
     assert "stream" not in habits or (tmp_path / "out/table").read_text() == "10 20 30 40 "
 
 
+def test_nor_does_a_sum_in_a_kept_array(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run("out", int(words[0])) as run:
+        run.protect_field("u", u, *where)
+        run.output_steps(every=10, at=[int(words[0])])
+        def add(n):
+            if n > 10:
+                run.recall("total", v, *where)
+            run.keep("total", v + n, *where)
+        run.solve(**count(u), after_step=add)"""
+    for steps in 15, 30:
+        folders.start(program, tmp_path, steps)
+    assert folders.exported(tmp_path, "out", "total").max() == 60
+
+
 def test_other_output_steps_of_an_unfinished_run_need_a_fingerprint(tmp_path: Path) -> None:
+    output(tmp_path, "out 100 10 idle stop", 75)
+    assert "other steps than output_steps" in output(tmp_path, "out 100 5 idle", 64)
+    assert output(tmp_path, "out 100 5 idle named").endswith(" 0")
+
+
+def test_that_does_not_vouch_for_a_sum_that_the_output_has_changed(tmp_path: Path) -> None:
     output(tmp_path, "out 100 10 stop", 75)
-    assert "other steps than output_steps" in output(tmp_path, "out 100 5", 64)
-    assert output(tmp_path, "out 100 5 named").endswith(" 0")
+    for habit in "", "named":
+        assert "other steps than output_steps" in output(tmp_path, f"out 100 5 {habit}", 64)
 
 
 def test_a_mistyped_list_leaves_the_finished_result(tmp_path: Path) -> None:
@@ -116,6 +137,7 @@ def test_a_window_s_header_has_the_field_that_it_began_with(tmp_path: Path) -> N
                 v[...] = u
                 short.protect_field("v", v, *where)
                 movie = sbx.Stream(short, "movie")
+                movie.append(movie.HEADER, "x" * int(v.max()))
                 movie.append_field(movie.HEADER, v, *where)
                 movie.append_parts(movie.HEADER, v.astype(np.uint8).tobytes())
                 turns = sbx.Turns(long, short)
@@ -125,4 +147,4 @@ def test_a_window_s_header_has_the_field_that_it_began_with(tmp_path: Path) -> N
     for machines in 2, 3:
         folders.start(windows, tmp_path, machines=machines)
         movie = (tmp_path / "window1/movie").read_bytes()
-        assert movie == first.tobytes() + first.astype(np.uint8).tobytes()
+        assert movie == b"x" * 20 + first.tobytes() + first.astype(np.uint8).tobytes()

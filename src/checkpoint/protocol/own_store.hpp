@@ -26,7 +26,7 @@ Task<StoresFound> find_own_stores(Cluster& cluster);
 
 /// Refuses a start that would resume a run which only the folder's name or the archive leads to,
 /// unless it does not need a mark. It also refuses a folder that its run has left behind.
-Task<> require_marked_run(const Cluster& cluster, const StoresFound& seen);
+Task<> require_marked_run(Cluster& cluster, const StoresFound& seen);
 
 /// After the claim: lets the other machines' own folders stand for the marks in rank 0's.
 Task<> note_run_in_folders(const Cluster& cluster);

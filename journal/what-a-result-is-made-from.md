@@ -1,0 +1,46 @@
+# What a result is made from
+
+**The problem.** A job solves several runs, and the user corrects one. sbx compares each later run's step, and sees it read frames and kept arrays.
+It does not see a body read memory or a file. Images that were made that way stayed 38 to 140% off, with exit code 0.
+
+**The rule.** What a body makes is as old as every run that had ended on its ranks before. A pass lists those runs. It is out of date if one of them:
+
+- has taken another pass, or further steps while this run was not extended too;
+- has been worked out again in another store, under settings that rule out its old loss;
+- is missing from this start, which has a run in its place that is neither on the list nor the same problem.
+
+Two things are spared, and neither is a guess.
+
+- Values that are stored straight from a protected array. Only steps change those, and steps are compared.
+- A run that calls `independent`. What it is seen to read still counts.
+
+## Why it takes a declaration
+
+Let P solve a run, and then one that sums `w * u`, where `w` is the first run's last field. In Q, `w` is a constant. Both make the same calls, and may store the same bits.
+After a correction P must start over, and Q need not. To start over is right for both, so that is the default, and the log names the declaration.
+
+It is not harmless where the input frames are erased, or where a run is extended window by window. Nor is it where the earlier problem differs at each start, as with a random self-test, or shots that are dealt in another order: the job would never end.
+There the start is refused, with the same advice. So `random_self_test_never_lets_job_end` and `corrected_shot_ends_the_others` need that one line.
+
+## What lost
+
+| Option | Result |
+| --- | --- |
+| Count only streams and frames that were read early | Missed a field in memory, 140% off |
+| Tell shots from stages by the names of their results | Took `stage2.bin` for the next shot of `stage1.bin`. Once that was mended, it took `south.bin` for a stage after `north.bin` |
+| Spare a run that is seen to read a like run | Missed the baseline of a time-lapse image, 110% off |
+| Keep the outlines of eight runs | Missed the ninth, 38% off |
+| Take a fingerprint or declared inputs as the word | Not built. Programs give those for other reasons, and every wrong case above had declared its inputs |
+| Count an added run as a change | Not built. A job that only collects the shots of separate jobs would repeat them all |
+
+## The list
+
+A pass has an id, which its branches share. The first and the latest 128 runs are listed with their loss and a summary of their problem, in about 110 bytes each. The others take about 11.
+A run that a start skips stays on the lists of later ones by its id. That tells a run which is opened again from one that follows, as when windows are read in reverse.
+
+A store of 0.5 has no list. Any pass that a later release began is newer than its steps, and so counts as a change.
+
+## What no test can see
+
+A finished outer run takes no step, so its program never makes the inner runs. If only their options change, the start makes exactly the calls of an unchanged one.
+sbx could only repeat or refuse every such run, and a finished run must give its result. So the outer run needs the inner ones' settings, and then starts over with them.

@@ -1,0 +1,131 @@
+// The part of a run that holds what its body has made to the runs that came before it.
+#include <fmt/format.h>
+
+#include <functional>
+
+#include "base/checksum.hpp"
+#include "base/environment.hpp"
+#include "checkpoint/host/environment.hpp"
+#include "checkpoint/kept.hpp"
+#include "record/nodes.hpp"
+#include "run/impl.hpp"
+
+namespace sbx {
+
+void Run::Impl::declare_independent() {
+  require_no_start("independent must come before solve, begin, restore or the first task");
+  is_independent_ = true;
+}
+
+// Only steps change a protected array, and those are compared. So a copy of one is made from no
+// other result.
+bool Run::Impl::note_stored_values(std::span<const std::byte> values) {
+  if (values.empty() || is_state(values)) return true;
+  // What follows the loop is worked out in each start.
+  if (restored_ && !ended_ && !is_result_) accounts_.totals().leeway.has_derived_results = true;
+  return false;
+}
+
+void Run::Impl::note_final_state() {
+  if (!stores_ || checkpointer_.kept()->array_steps()->empty()) return;
+  for (const auto memory : state_.memories()) final_checksums_.insert(base::checksum(memory));
+}
+
+bool Run::Impl::is_state(std::span<const std::byte> values) {
+  if (ended_) return final_checksums_.contains(base::checksum(values));
+  const bool is_located = driver_ == run::Driver::sbx && (is_in_output_ || body_.is_open());
+  const auto holds_them = [&](const auto& array) {
+    const auto memory = std::as_bytes(std::span(array.data(), array.size()));
+    return (is_located || !array.moves()) && !memory.empty() &&
+           std::less_equal()(memory.data(), values.data()) &&
+           std::less_equal()(&values.back(), &memory.back());
+  };
+  for (std::size_t array = 0; array < state_.size(); ++array) {
+    if (std::visit(holds_them, state_[array].array)) return true;
+  }
+  return false;
+}
+
+std::uint64_t Run::Impl::pass_id() {
+  const std::uint64_t id = accounts_.totals().leeway.pass_id;
+  const run::Pass now = pass();
+  return id != 0 ? id : run::scramble(now.run) + static_cast<std::uint64_t>(now.steps_given_up);
+}
+
+void Run::Impl::adopt_earlier_runs() {
+  run::Leeway& leeway = accounts_.totals().leeway;
+  if (steps_done() == 0) {
+    leeway.pass_id = pass_id();
+    leeway.earlier_runs.reset();
+  }
+  earlier_runs_.adopt();
+}
+
+void Run::Impl::sign_earlier_runs(run::Leeway& stamped) {
+  earlier_runs_.sign();
+  const run::Leeway& now = accounts_.totals().leeway;
+  stamped.pass_id = now.pass_id;
+  stamped.earlier_runs = now.earlier_runs;
+  stamped.has_derived_results = comm_.any(now.has_derived_results);
+}
+
+void Run::Impl::note_end_for_later_runs(const run::Loss& loss) {
+  run::EndedRun ended{.store = open_.run(),
+                      .folder = dependencies_.folder(),
+                      .allowed = request_.allowed_loss(),
+                      .began_before_0_6 = accounts_.totals().leeway.pass_id == 0};
+  ended.run.pass_id = pass_id();
+  ended.run.steps = steps_done();
+  ended.run.details = {
+      base::checksum(std::as_bytes(std::span(ended.folder))), pass(), loss,
+      run::summary_of(checks_.record(), checkpoint::fingerprint_of(options_.checkpoint))};
+  earlier_runs_.note_end(std::move(ended));
+}
+
+// To start over is right whether or not the body has used the changed run. The user is asked where
+// that cannot be done, would lose saved steps, or might happen at every start.
+auto Run::Impl::compare_earlier_runs(const std::optional<run::CheckRecord>& stored) -> Doubt {
+  if (!stores_ || comm_.all(is_independent_)) return {};
+  run::Leeway& leeway = accounts_.totals().leeway;
+  earlier_runs_.find(comm_, open_.run(), pass_id());
+  if (steps_done() == 0 || !stored || !has_body_) return {};
+  const checkpoint::Kept& kept = *checkpointer_.kept();
+  if (stored->program.is_before_0_6)
+    leeway.has_derived_results = kept.has_results() || !kept.array_steps()->empty();
+  if (bytes_.empty() && !leeway.has_derived_results) return {};
+  const bool is_continued = resumed_.was_finished && has_steps_left();
+  const auto change =
+      earlier_runs_.first_change(is_continued || options_.steps != stored->identity.budget_steps);
+  if (!change) return {};
+  if (comm_.any(base::environment_text("SBX_INDEPENDENT_RUNS") == "1")) {
+    checkpointer_.note_change();
+    return {};
+  }
+  using enum run::EarlierRuns::Change::Kind;
+  const bool is_first_correction =
+      change->kind == other_run && resumed_.was_finished && accounts_.totals().steps_given_up == 0;
+  const bool may_repeat =
+      change->kind != other_steps && !is_first_correction && !follows_new_noise();
+  const bool must_anyway =
+      is_of_lost_outer_pass(*stored) || !dependencies_.why_stale(leeway).empty();
+  return {fmt::format("its body may have used results of {}, which are new to it. If it uses none "
+                      "of other runs, call run.independent(), or set SBX_INDEPENDENT_RUNS=1",
+                      change->folder),
+          comm_.all(must_anyway || (!is_continued && !may_repeat && open_.erasures().empty()))};
+}
+
+void Run::Impl::settle_doubt(const Doubt& doubt) {
+  if (!doubt.cause.empty() && steps_done() > 0 && !checks_.is_own_restart()) {
+    if (!doubt.may_start_over) {
+      throw Error(Exit::bad_input,
+                  fmt::format("the store holds step {}, but {}. Otherwise give this run a new "
+                              "folder. Nothing is lost",
+                              steps_done(), doubt.cause));
+    }
+    if (resumed_.why_stale.empty()) resumed_.why_stale = doubt.cause;
+    return;
+  }
+  adopt_earlier_runs();
+}
+
+}  // namespace sbx

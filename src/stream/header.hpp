@@ -1,0 +1,44 @@
+// A stream's header. A run that begins with a copy of its partner's field is given a later one at a
+// resume, so its store keeps the header that was made from the first.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "checkpoint/kept.hpp"
+#include "stream/frame.hpp"
+
+namespace sbx::stream {
+
+class Header {
+ public:
+  explicit Header(const comm::Communicator& comm) : comm_(&comm) {}
+
+  [[nodiscard]] std::int64_t size() const;
+  /// This rank's.
+  [[nodiscard]] Buffer records() const;
+
+  /// These three are collective. Of bytes that all ranks have alike, only one's `is_mine`.
+  void add(const Share& share, bool is_mine);
+  void keep(checkpoint::Kept& kept, const std::string& stream, std::int64_t steps) const;
+  /// Replaces the arrays that the store has in the same shape. Other bytes may tell the number of
+  /// `steps`, so they are replaced only if that is the same.
+  void recall(checkpoint::Kept& kept, const std::string& stream, std::int64_t steps);
+
+ private:
+  struct Frame {
+    Share::Kind kind{};
+    std::int64_t size = 0;  ///< Over all ranks.
+    Region region{};        ///< Unless it is a field, it is a line of bytes.
+    Buffer bytes{};
+  };
+
+  [[nodiscard]] Region line_of(std::int64_t own_bytes) const;
+  [[nodiscard]] std::string name_of(const Frame& frame, const std::string& stream,
+                                    std::int64_t steps) const;
+
+  const comm::Communicator* comm_;
+  std::vector<Frame> frames_;
+};
+
+}  // namespace sbx::stream

@@ -1,0 +1,30 @@
+"""Stores of 0.5 that may hold a wrong result. Each was made on two machines of one rank.
+
+Release 0.5 made outputs.tar.xz with v05/outputs.py, in 15 steps. Commit 56ff7b1a made lone.tar.xz
+with v05/lone.py.
+"""
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
+
+HERE = Path(__file__).parent / "v05"
+pytestmark = needs_open_mpi
+
+
+@pytest.mark.parametrize("folder, steps, total, given_up",
+                         [("out", 15, 25, 0), ("out", 30, 60, 15), ("new", 15, 25, 15)])
+def test_only_an_extension_or_a_new_folder_repeats_the_steps(
+        folder: str, steps: int, total: int, given_up: int, tmp_path: Path) -> None:
+    shutil.unpack_archive(HERE / "outputs.tar.xz", tmp_path)
+    result = mpirun([PYTHON, HERE / "outputs.py", tmp_path / folder, str(steps),
+                     tmp_path / "archive"], (1, 1))
+    assert result.stdout.split() == [str(total), str(given_up)]
+
+
+def test_a_save_with_no_turns_is_not_taken_for_the_top_of_one(tmp_path: Path) -> None:
+    shutil.unpack_archive(HERE / "lone.tar.xz", tmp_path)
+    result = mpirun([PYTHON, HERE / "lone.py", tmp_path / "out", "turns"], (1, 1), 64)
+    assert "saved at step 2 with no Turns" in result.stderr

@@ -10,16 +10,21 @@ namespace sbx::checkpoint {
 namespace {
 
 /// A repair leaves the last start's roster under another name, beside any that the machine had.
+/// So does `assign_archive`.
 std::optional<Roster> newest_roster(const Store& store) {
   const auto age = [](const Roster& roster) {
-    return std::tuple(roster.start.incarnation, roster.failed.count == 0,
-                      !roster.archive.empty() || !roster.archived_in.empty());
+    return std::pair(roster.start.incarnation, roster.failed.count == 0);
+  };
+  const auto replaces = [&](const Roster& second, const Roster& first) {
+    const bool is_assigned =
+        second.archive + second.archived_in != first.archive + first.archived_in;
+    return is_assigned ? age(second) >= age(first) : age(second) > age(first);
   };
   std::optional<Roster> newest;
   for (const char* name : {kRosterName, kEndedName}) {
     try {
       auto roster = unseal_if_whole<Roster>(store.read_record(name));
-      if (roster && (!newest || age(*roster) > age(*newest))) newest = std::move(roster);
+      if (roster && (!newest || replaces(*roster, *newest))) newest = std::move(roster);
     } catch (const std::system_error& error) {
       if (!is_gone(error.code())) throw;
     }
@@ -102,10 +107,18 @@ bool has_been_archived(const Store& store) {
 
 void assign_archive(FileSystem& files, const HeldRun& run, const Path& archive) {
   const Store store(files, run.root, run.writer);
-  if (run.is_occupied || run.archive() == archive || run.was_archived() || has_been_archived(store))
+  if (run.is_occupied || run.archive() == archive) return;
+  const auto has_run = [&](const Path& place) {
+    return !place.empty() && files.status_of(place / kCheckpointsFolder) &&
+           Store(files, place).owner().value_or(Incarnation{}).run() == run.run();
+  };
+  const bool is_there = has_run(archive);
+  // The user has moved it elsewhere, say to tape.
+  if (!is_there && (run.was_archived() || run.has_forgotten_archive) && !has_run(run.archive()))
     return;
   Roster roster = run.roster;
-  roster.archive = archive;
+  roster.archive = roster.archived_in = "";
+  (is_there && run.was_archived() ? roster.archived_in : roster.archive) = archive;
   store.reclaim();
   store.put(kEndedName, run.writer.id, seal(roster));
 }

@@ -86,6 +86,18 @@ def test_an_archive_that_comes_late_takes_the_skipped_shots(tmp_path: Path, prel
     assert exported(tmp_path, "archives/first", stores="archives/first").min() == 10
 
 
+def test_a_project_that_was_renamed_has_its_archives_mended(tmp_path: Path) -> None:
+    (tmp_path / "old").mkdir()
+    program = """
+    os.environ["SBX_STORE"] = f"../stores/{comm.rank}"
+    sbx.assign_archives(comm, ".", "archives")""" + SHOTS
+    start(program, tmp_path / "old", "first")
+    new = (tmp_path / "old").rename(tmp_path / "new")
+    max(new.glob("archives/first/**/*.piece")).unlink()
+    start(program, new, "last", code=75)
+    assert exported(new, "archives/first", stores="archives/first").min() == 20
+
+
 def test_frames_that_were_once_missing_are_asked_of_the_archive(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "shot", 20, -1)
     part = min(tmp_path.glob("stores/0/checkpoints/*/*.list")).stem

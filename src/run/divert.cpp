@@ -1,4 +1,4 @@
-#include "base/divert.hpp"
+#include "run/divert.hpp"
 
 #include <link.h>
 #include <sys/mman.h>
@@ -9,7 +9,7 @@
 #include <bit>
 #include <span>
 
-namespace sbx::base {
+namespace sbx::run {
 namespace {
 
 /// An executable or a shared library, as the loader has mapped it. See elf(5).
@@ -82,4 +82,4 @@ void divert_calls(std::string_view function, void* replacement) {
       &order);
 }
 
-}  // namespace sbx::base
+}  // namespace sbx::run

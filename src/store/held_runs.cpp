@@ -107,7 +107,8 @@ bool has_been_archived(const Store& store) {
 
 void assign_archive(FileSystem& files, const HeldRun& run, const Path& archive) {
   const Store store(files, run.root, run.writer);
-  if (run.is_occupied || run.archive() == archive) return;
+  // A result that was set aside lies inside it.
+  if (run.is_occupied || (run.archive() / "").native().starts_with((archive / "").native())) return;
   const auto has_run = [&](const Path& place) {
     return !place.empty() && files.status_of(place / kCheckpointsFolder) &&
            Store(files, place).owner().value_or(Incarnation{}).run() == run.run();

@@ -1,6 +1,7 @@
 #include "checkpoint/items.hpp"
 
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <algorithm>
 #include <array>
@@ -354,15 +355,23 @@ codec::EncodedField Items::encode_array(Array array, double limit, bool exact) c
 
 Coded Items::encode(std::span<const double> floors, std::optional<double> error_energy) const {
   const std::vector<double> limit = limits(floors, error_energy.value_or(0));
+  // These are held twice while they are packed, so they go before any array takes room.
+  std::vector<std::pair<std::int64_t, Buffer>> packed(items_.size());
+  for (std::size_t i = 0; i < items_.size(); ++i) {
+    const auto* item = std::get_if<Bytes>(&items_[i]);
+    const Buffer bytes = item != nullptr && is_saved(items_[i]) ? item->save() : Buffer();
+    if (!bytes.empty()) packed[i] = {std::ssize(bytes), codec::pack_bytes(bytes)};
+  }
+  // A piece seldom fits the holes in the heap, whose pages would stay resident beside it.
+  malloc_trim(0);
   Coded coded;
   for (std::size_t i = 0; i < items_.size(); ++i) {
     if (!is_saved(items_[i])) continue;
     const auto add = [&](const auto& any) {
       if constexpr (kIsBytes<decltype(any)>) {
-        const Buffer bytes = any.save();
-        coded.boxes.push_back({{}, {1, 1, std::ssize(bytes)}});
+        coded.boxes.push_back({{}, {1, 1, packed[i].first}});
         coded.measures.emplace_back();
-        coded.sections.push_back(bytes.empty() ? Buffer() : codec::pack_bytes(bytes));
+        coded.sections.push_back(std::move(packed[i].second));
       } else {
         auto field = encode_array(any, limit[i], !error_energy);
         coded.boxes.push_back(wants_.boxes[i]);

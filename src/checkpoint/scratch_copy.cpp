@@ -32,6 +32,7 @@ struct ScratchFile {
   std::vector<Segment> segments;
   bool is_spare = false;
   std::int64_t borrowed_bytes = 0;
+  bool may_be_lost = false;
 };
 
 namespace {
@@ -133,6 +134,14 @@ ScratchSpace::~ScratchSpace() {
   }
 }
 
+bool ScratchSpace::keeps_copies_during(const std::function<void()>& work) {
+  const auto before = losses_;
+  const auto put_back = [bore = std::exchange(bears_losses_, true)](bool* bears) { *bears = bore; };
+  const std::unique_ptr<bool, decltype(put_back)> scope(&bears_losses_, put_back);
+  work();
+  return losses_ == before;
+}
+
 // An array may be read, parked or dropped meanwhile. The disk takes the calls in their order.
 Task<bool> ScratchSpace::vacate() {
   Disks& disks = participant_->disks();
@@ -177,6 +186,7 @@ ScratchCopy::ScratchCopy(ScratchSpace* scratch_space, std::span<const std::byte>
   auto& segments = copy_->segments;
   segments.resize((bytes.size() + kSegmentBytes - 1) / kSegmentBytes);
   bool disk_works = scratch_space != nullptr && std::ssize(bytes) >= kLeastForDisk;
+  copy_->may_be_lost = disk_works && scratch_space->bears_losses_;
   std::int64_t file_size = 0;
   for (std::int64_t i = 0; i < std::ssize(segments); ++i) {
     const auto part = segment_of(bytes, i);
@@ -209,10 +219,15 @@ std::optional<Error> ScratchCopy::load_segment(std::size_t number,
   const ScratchFile::Segment& segment = copy_->segments[number];
   if (segment.offset) {
     Buffer stored;
-    if (auto error = read_back(scratch_space_->participant_->disks(), *copy_, number, stored))
-      return error;
+    auto error = read_back(scratch_space_->participant_->disks(), *copy_, number, stored);
     std::ranges::copy(stored, part.begin());
-  } else if (segment.bytes.empty()) {
+    if (!error || !copy_->may_be_lost || !scratch_space_->bears_losses_) return error;
+    // A hung disk is waited for only once.
+    for (ScratchFile::Segment& other : copy_->segments) other.offset.reset();
+    scratch_space_->is_closed_ = true;
+    ++scratch_space_->losses_;
+  }
+  if (segment.bytes.empty()) {
     std::ranges::fill(part, std::byte{});
   } else {
     SBX_ASSERT(segment.bytes.size() == part.size());

@@ -29,6 +29,9 @@ class ScratchSpace {
 
   /// Later copies stay in memory as long as they take no more than this together.
   void lend_memory(std::int64_t bytes) { lent_bytes_ = bytes; }
+  /// The copies that `work` makes give zeros for what the disk has lost. Returns whether none did.
+  /// After such a loss, all later copies stay in memory.
+  bool keeps_copies_during(const std::function<void()>& work);
 
  private:
   friend class ScratchCopy;
@@ -46,6 +49,8 @@ class ScratchSpace {
   std::int64_t borrowed_bytes_ = 0;
   std::list<std::weak_ptr<ScratchFile>> copies_;
   bool is_closed_ = false;
+  bool bears_losses_ = false;
+  std::int64_t losses_ = 0;
 };
 
 /// A copy of an array that takes little memory. Zeros take none, and the rest of a large array

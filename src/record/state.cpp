@@ -271,16 +271,6 @@ std::uint64_t State::layout() const {
   return base::checksum(bytes);
 }
 
-std::vector<std::byte> State::save() {
-  std::vector<std::byte> saved;
-  saved.reserve(bytes());
-  for_each([&](auto values, std::size_t /*array*/) {
-    const auto more = std::as_bytes(values);
-    saved.insert(saved.end(), more.begin(), more.end());
-  });
-  return saved;
-}
-
 void State::load(std::span<const std::byte> saved) {
   base::ByteReader in(saved, "test state");
   for_each([&](auto values, std::size_t /*array*/) {

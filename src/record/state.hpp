@@ -112,8 +112,7 @@ class State {
   [[nodiscard]] static std::uint64_t digest_of(std::span<const std::uint64_t> digests);
   /// Of this rank's place and boxes.
   [[nodiscard]] std::uint64_t layout() const;
-  /// This rank's values, without the constants. They serve only the same `layout`.
-  [[nodiscard]] std::vector<std::byte> save();
+  /// This rank's values, without the constants, as the same `layout` had them.
   void load(std::span<const std::byte> saved);
   [[nodiscard]] Sketch sketch();
   /// Of each array's absolute values, over all ranks. 0 for a constant.

@@ -3,7 +3,7 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -13,15 +13,27 @@ namespace sbx::run {
 
 class HeldState {
  public:
-  /// `bytes` are from `State::save`, or empty.
-  void hold(checkpoint::Checkpointer& checkpointer, std::vector<std::byte> bytes) {
-    parked_.reset();
-    if (!bytes.empty()) parked_.emplace(checkpointer.scratch_copy(bytes));
+  void hold(checkpoint::Checkpointer& checkpointer, State& state) {
+    drop();
+    state.for_each([&](auto values, std::size_t /*array*/) {
+      parked_.push_back(checkpointer.scratch_copy(std::as_bytes(values)));
+    });
   }
-  void drop() { parked_.reset(); }
+  /// `bytes` are from `to_save`.
+  void hold(checkpoint::Checkpointer& checkpointer, std::vector<std::byte> bytes) {
+    drop();
+    if (!bytes.empty()) parked_.push_back(checkpointer.scratch_copy(bytes));
+  }
+  void drop() { parked_.clear(); }
   /// Gives it back to the solver.
   void release(State& state) {
-    state.load(read());
+    if (parked_.size() == 1) {
+      state.load(read());
+    } else {
+      state.for_each([&](auto values, std::size_t array) {
+        parked_.at(array).read(std::as_writable_bytes(values));
+      });
+    }
     drop();
   }
 
@@ -34,12 +46,17 @@ class HeldState {
 
  private:
   [[nodiscard]] std::vector<std::byte> read() const {
-    std::vector<std::byte> bytes(parked_ ? parked_->size() : 0);
-    if (parked_) parked_->read(bytes);
+    std::size_t size = 0;
+    for (const auto& part : parked_) size += part.size();
+    std::vector<std::byte> bytes(size);
+    for (std::span rest(bytes); const auto& part : parked_) {
+      part.read(rest.first(part.size()));
+      rest = rest.subspan(part.size());
+    }
     return bytes;
   }
 
-  std::optional<checkpoint::ScratchCopy> parked_;
+  std::vector<checkpoint::ScratchCopy> parked_;  ///< One for each array, or one for all.
   bool is_saved_ = true;
 };
 

@@ -143,8 +143,9 @@ void Checks::look_at(StepKind& kind, budget::Ledger& ledger) {
   // What one look finds lasts only to the next. The first may be of a field near underflow.
   if (is_typical) ledger.surprises() = {};
   Sighting seen;
-  with_trial_aside(
-      [&](Trial& trial) { seen = look(trial, record_.identity, findings, kind.open, ledger); });
+  with_trial_aside([&](Trial& trial) {
+    trial.outlast_disk([&] { seen = look(trial, record_.identity, findings, kind.open, ledger); });
+  });
   const Stretch stretch = std::exchange(kind.open, {});
   const double old_surcharge = std::exchange(kind.surcharge, 0);
   subject_.checkpointer->note_change();

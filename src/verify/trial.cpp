@@ -69,8 +69,17 @@ bool Trial::close() {
   return any[2] > 0;
 }
 
+void Trial::outlast_disk(const std::function<void()>& work) const {
+  while (!subject_.comm->all(subject_.checkpointer->keeps_scratch_during(work))) {
+  }
+}
+
 void Trial::load_rest() const {
   state().set_zero();
+  load_constants();
+}
+
+void Trial::load_constants() const {
   const StateCopy& start = subject_.initial != nullptr ? *subject_.initial : real_;
   for (std::size_t array = 0; array < state().size(); ++array) {
     if (state()[array].constant) start.put_back(array);

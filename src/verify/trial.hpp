@@ -82,6 +82,10 @@ class Trial {
   [[nodiscard]] exchange::Exchanger& exchanger() const { return *subject_.exchanger; }
   [[nodiscard]] StateCopy copy_state() const { return {state(), *subject_.checkpointer}; }
 
+  /// Calls `work` again, with its copies in memory, if a disk has lost one of those. It gets zeros
+  /// for what is lost, so it must leave nothing behind that the next call does not replace.
+  void outlast_disk(const std::function<void()>& work) const;
+
   /// See `PassedStages::take`. Returns whether it has called `work`.
   template <class Work>
   bool stage(const std::string& name, const Work& work, auto&... results) {
@@ -101,6 +105,7 @@ class Trial {
   void load_real_state() const { real_.put_back(); }
   /// All but the constants become 0. Those are as at the start, since some step may change them.
   void load_rest() const;
+  void load_constants() const;
   /// Adds white noise of `amplitude * sizes`. Each `seed` names another.
   void add_probe(std::span<const double> sizes, double amplitude, std::uint64_t seed = 1) const;
 

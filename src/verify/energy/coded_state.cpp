@@ -1,6 +1,7 @@
 #include "verify/energy/coded_state.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "codec/field/field_codec.hpp"
 #include "pulse/pulse.hpp"
@@ -36,8 +37,7 @@ void CodedState::encode(std::span<const double> noise, const Fill& fill) {
   });
 }
 
-CodedState::CodedState(State& state, std::span<const double> noise)
-    : state_(&state), arrays_(state.size()) {
+CodedState::CodedState(State& state, std::span<const double> noise) : CodedState(state) {
   encode(noise, [](auto slab, auto values, std::size_t /*array*/, std::size_t first) {
     std::ranges::copy(values.subspan(first, slab.size()), slab.begin());
   });
@@ -45,18 +45,30 @@ CodedState::CodedState(State& state, std::span<const double> noise)
 
 CodedState::CodedState(State& state, std::span<const double> noise, const StateSum& sum,
                        double factor)
-    : state_(&state), arrays_(state.size()) {
+    : CodedState(state) {
   encode(noise, [&](auto slab, auto /*values*/, std::size_t array, std::size_t first) {
     sum.add_to(slab, array, first, factor);
   });
 }
 
 CodedState::CodedState(State& state, std::span<const double> noise, StateSum&& sum, double factor)
-    : state_(&state), arrays_(state.size()) {
+    : CodedState(state) {
   StateSum own = std::move(sum);
   encode(noise, [&](auto slab, auto /*values*/, std::size_t array, std::size_t first) {
     own.add_to(slab, array, first, factor);
     own.drop(array, first + slab.size());
+  });
+}
+
+void CodedState::add_state(std::span<const std::uint8_t> left_out, double factor,
+                           std::span<const double> noise) {
+  auto before = std::exchange(arrays_, std::vector<std::vector<Slab>>(arrays_.size()));
+  encode(noise, [&]<class T>(std::span<T> slab, auto values, std::size_t array, std::size_t first) {
+    const auto old = std::ranges::find(before[array], first, &Slab::first);
+    if (old != before[array].end())
+      codec::decode_field<T>(std::exchange(old->bytes, {}), old->box, slab);
+    for (std::size_t i = 0, end = left_out[array] != 0 ? 0 : slab.size(); i < end; ++i)
+      slab[i] = static_cast<T>(slab[i] + factor * values[first + i]);
   });
 }
 
@@ -67,14 +79,14 @@ void CodedState::put_back() const {
   });
 }
 
-void CodedState::subtract_state(double factor) const {
+void CodedState::mix_with_state(double own, double present) const {
   state_->for_each([&]<class T>(std::span<T> values, std::size_t array) {
     for (const auto& [first, box, bytes] : arrays_[array]) {
       std::vector<T> slab(volume(box.extent));
       codec::decode_field<T>(bytes, box, slab);
-      const auto own = values.subspan(first, slab.size());
-      std::ranges::transform(slab, own, own.begin(), [=](double coded, double value) {
-        return static_cast<T>(factor * (coded - value));
+      const auto part = values.subspan(first, slab.size());
+      std::ranges::transform(slab, part, part.begin(), [=](double coded, double value) {
+        return static_cast<T>(own * coded + present * value);
       });
     }
   });

@@ -13,6 +13,8 @@ namespace sbx::run {
 /// Not collective.
 class CodedState {
  public:
+  /// Of zeros. It serves only for `add_state`.
+  explicit CodedState(State& state) : state_(&state), arrays_(state.size()) {}
   /// `noise` has the mean squared error that each array may get. 0 is lossless.
   CodedState(State& state, std::span<const double> noise);
   /// Of `factor` times a sum of such states.
@@ -20,9 +22,13 @@ class CodedState {
   /// The same, and it frees the sum as it goes.
   CodedState(State& state, std::span<const double> noise, StateSum&& sum, double factor);
 
+  /// Adds `factor` times the state, but for the arrays that are marked in `left_out`, and codes the
+  /// sum anew.
+  void add_state(std::span<const std::uint8_t> left_out, double factor,
+                 std::span<const double> noise);
   void put_back() const;
-  /// Each of the state's values becomes `factor` times what this one has more.
-  void subtract_state(double factor) const;
+  /// The state becomes `own` times this one, plus `present` times itself.
+  void mix_with_state(double own, double present) const;
 
  private:
   /// Some planes of an array. They are coded apart, so that no whole array is held twice.

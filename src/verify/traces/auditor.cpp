@@ -76,7 +76,7 @@ double Auditor::hear(Checks& checks, const NoisyPass& pass, const Schedule& sche
       pulse::judging(stored_.step, stored_.extra_steps + trial.steps_taken(), stored_.extra_steps);
       return trial.is_save_due(pass.steps - hearing.age);
     });
-    if (!share) held_.hold(*checkpointer_, state_->save());
+    if (!share) held_.hold(*checkpointer_, *state_);
     stored_.extra_steps += trial.steps_taken();
   };
   // The last real step is saved first, so that a short audit never holds its test state as well.

@@ -97,7 +97,7 @@ bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
       outcome = try_tiers(trial, run, stored_.progress, pause);
       if (outcome == Outcome::paused) {
         stored_.layout = state_->layout();
-        held_.hold(*checkpointer_, state_->save());
+        held_.hold(*checkpointer_, *state_);
       }
       stored_.extra_steps += trial.steps_taken();
     };

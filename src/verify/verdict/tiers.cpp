@@ -169,10 +169,12 @@ void Tiers::load_errors(double round_off_share) {
   Findings findings = priced();
   NoiseChecks checks(*trial_, *run_.identity, findings);
   // Round-off reaches modes that no priced error does, and may grow there.
-  checks.load_round_off(round_off_share);
-  const StateCopy round_off = trial_->copy_state();
-  checks.load_priced_errors(run_.restored_lossily);
-  round_off.add_to_state(1);
+  trial_->outlast_disk([&] {
+    checks.load_round_off(round_off_share);
+    const StateCopy round_off = trial_->copy_state();
+    checks.load_priced_errors(run_.restored_lossily);
+    round_off.add_to_state(1);
+  });
 }
 
 bool Tiers::held_before(TwinResult Precedent::*test) const {

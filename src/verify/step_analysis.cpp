@@ -6,9 +6,11 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "verify/amplitudes.hpp"
 #include "verify/cargoes.hpp"
+#include "verify/certificates.hpp"
 #include "verify/deposits.hpp"
 #include "verify/identity.hpp"
 #include "verify/reading.hpp"
@@ -88,6 +90,23 @@ class StepAnalysis {
     signature_.why_unidentified = "its steps were not swept";
     signature_.may_hide_clock = !affine_;
     climb_ladder(false);
+    if (plan_->prices_follow && findings_->why_exact.empty() && trial_->exchanger().plans() > 0)
+      compare_cargoes();
+  }
+
+  // A client's word that its steps are alike does not say what each use of a plan carries.
+  void compare_cargoes() {
+    local_.follow(plan_->log);
+    const auto rank = trial_->subject().comm->rank();
+    const auto sent = local_.take_each(last_step_, [&](std::size_t n) {
+      local_.load_probe(local_.loud());
+      const auto step = [&] { trial_->step(static_cast<std::int64_t>(n)); };
+      return Swept{Certificates::key_of(local_.locally(local_.loud(), step).digest, rank)};
+    });
+    std::set known{sent[identity_->typical_step].digest};
+    for (std::int64_t n = 0; n < last_step_; ++n) {
+      if (known.insert(sent[n].digest).second) stand_in(identity_->typical_step, n);
+    }
   }
 
   void prepare_comparison(const Identity& stored) {

@@ -27,6 +27,7 @@ struct AnalysisPlan {
   /// What a store has, which the signature must be comparable with. Null if it has no tiles.
   const Identity* stored = nullptr;
   SweepLog* log = nullptr;  ///< Null if no later start could go on with the sweep.
+  bool prices_follow = true;
 };
 
 /// Where no source fires.

@@ -224,6 +224,11 @@ TEST(Pricing, CoversStepsThatSendOtherDataByTheSameUses) {
   expect_lossy_and_right(outcome_of({.unit = 8, .takes_turns = true}));
 }
 
+TEST(Pricing, CoversThemInAValidatedRunToo) {
+  expect_lossy_and_right(outcome_of({.unit = 32, .unscaled = {70, 140}, .swept = false}));
+  expect_lossy_and_right(outcome_of({.unit = 8, .takes_turns = true, .swept = false}));
+}
+
 TEST(Pricing, ChecksTheStoredPricesAtEachStart) {
   const double unbroken = outcome_of({}).error;
   EXPECT_GT(unbroken, 0.3 * kTolerance);

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/checksum.hpp"
+#include "checkpoint/bound_shares.hpp"
 #include "checkpoint/halo.hpp"
 
 namespace sbx::checkpoint {
@@ -305,13 +306,6 @@ std::vector<double> Items::floors() const {
   return floors;
 }
 
-// Each restart keeps the error of one checkpoint of the start before it, and those errors add up.
-// 1/2 + 1/6 + 1/12 + ... is under 1. Relative errors compound, so their logarithms are shared.
-double Items::share_of_bound(Norm norm, double bound) const {
-  const auto start = static_cast<double>(shares_spent_ + 1);
-  return (norm == Norm::absolute || bound < 0 ? bound : std::log1p(bound)) / (start * (start + 1));
-}
-
 std::vector<double> Items::limits(std::span<const double> floors, double error_energy) const {
   const auto is_lossy = [&](std::size_t i) {
     return !exact_ && !exact_names_.contains(wants_.items[i].name);
@@ -330,7 +324,7 @@ std::vector<double> Items::limits(std::span<const double> floors, double error_e
     const auto stated = [&](const auto& any) {
       if constexpr (requires { any.bound; }) {
         if (std::isfinite(floors[i]))
-          return std::pow(share_of_bound(any.norm, any.bound), 2) * floors[i];
+          return std::pow(share_of_bound(any.norm, any.bound, shares_spent_), 2) * floors[i];
       }
       return 0.0;
     };
@@ -346,7 +340,7 @@ codec::EncodedField Items::encode_array(Array array, double limit, bool exact) c
   if (volume(array.box.extent) == 0) return {};
   if constexpr (requires { array.norm; }) {
     if (exact || exact_ || exact_names_.contains(array.name)) array.norm = Norm::lossless;
-    array.bound = share_of_bound(array.norm, array.bound);
+    array.bound = share_of_bound(array.norm, array.bound, shares_spent_);
   }
   auto field = codec::encode_field(array, codec::share_of(limit, array.box, array.grid));
   field.error = is_charged(array) ? field.error * unit_ : 0;

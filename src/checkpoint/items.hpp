@@ -95,8 +95,6 @@ class Items {
  private:
   /// What each item's squared error may be, over the whole grid.
   std::vector<double> limits(std::span<const double> floors, double error_energy) const;
-  /// What this start's checkpoints may take of a field's own bound.
-  double share_of_bound(Norm norm, double bound) const;
   template <class Array>
   codec::EncodedField encode_array(Array array, double limit, bool exact = false) const;
 

@@ -28,9 +28,10 @@ In a lossy run a jump of the energy only brings the check forward. The doubts, t
 | Sums in double, and the first state parked in the store | An earlier model's trial. It broke four promises: 1.77 times raw's memory, 111 raw states on disk where 0.5 wrote 25, the job's end on one failed disk, and 510 steps after a stop |
 | A sketch in place of the first state | Not built. It gives the leftover's L2 norm in each array, and the limit is in the energy norm. Air beside rock puts a factor of 1,000 between them. Nor could steps be taken again, so a friction and a flip would look alike |
 | Sums in float with a dither, and the first state raw | Not built. That is two states, and the sum's round-off is near the budget for a smooth field |
-| **40 bits for each float's sum, and the first state compressed** | Chosen |
+| 40 bits for each float's sum, and the first state compressed | Up to 1.87 times raw's memory |
+| **Sums in as few bytes as the budget needs, and the first state compressed** | Chosen |
 
-- **The sum** is added in double, and keeps 29 bits of mantissa. A dither of multiples of the golden ratio makes a static value's roundings cancel. A double array's sum keeps all 64 bits.
+- **The sum** is added in double, and kept as whole multiples of a quantum, usually in three bytes. A dither of multiples of the golden ratio makes a static value's roundings cancel.
 - **The first state** goes through the checkpoints' codec, with 0.6% of the budget. The solver's own energy measures that error, and the coding is repeated more finely if need be. So it can still start a replay.
 - **The check** compresses the sum too, freeing it as it goes. The real state then waits in that room, and never on a disk.
 - **A `step(n)`** has sums of 24 steps while sources may fire, so a stop waits for few. Its sources are taken ahead, since a program may erase the frames that it has read.
@@ -42,7 +43,7 @@ In a lossy run a jump of the energy only brings the check forward. The doubts, t
 - A wavelet rises by many orders in 24 steps. Where a look cut the sum short, the round-off of the sources that were taken ahead was over the whole field, and sound solvers of four test programs were accused. That round-off is now in the limit.
 - An unstable solver's replay ended 43 tolerances away, with a sum just over its limit. That passed for damage, until the table's last row took it.
 - A model that tested this design (sums) found `shallow_shot_taken_for_damaged_memory`: 3 of its 62 sound shots ended with 70. A sum began at the loudest step, and the budget then fell with the source's own energy, to under the first state's coding error. That error is now in the limit (`StepSum.AShotThatFadesAtOnceIsNoDamage`).
-- A look's two copies were kept in memory too, so that a disk which fails during a look would not end the job. The peak rose from 135 and 136 MB to 149 and 155, and that was taken back. They wait on the disk, as in 0.5.
+- A look's two copies were kept in memory too, so that a disk which fails during a look would not end the job. The peak rose from 135 and 136 MB to 149 and 155, and that was taken back. Now [only the real state](bugs/disk-fails-during-a-look.md) waits in memory.
 
 ## What it catches
 
@@ -67,8 +68,7 @@ A damped Python solver on 64^3 nodes had a source in all of its 600 steps. Each 
 | `step(n)`, with the source after its exchanges | 4.7 | 7.9 | 183 | 225 |
 | `step(n)`, with the source before them, and no twin | 3.8 | 8.4 | 126 | 672 |
 
-**A lean solver can pass 1.5 times raw's memory.** A lossless piece is under way beside the sum, a filter doubles the sum, and only the histories can give way.
-With both, and a twin, a model's test (`sum_passes_the_memory_promise`) takes 1.87 times, where 0.5 took 1.59. With no filter and no memory variables it takes 1.8, where 0.5 took 1.32 and needed no twin.
+The sum first kept 40 bits of each float, and a lean solver passed 1.5 times raw's memory. [That was mended](bugs/sum-took-too-much-memory.md), after these figures were taken.
 
 In 12,288 steps with no save the disks got 25 raw states, as with 0.5. A stop under a lasting source took 25 calls of the step, where 0.5 took 14.
 

@@ -57,8 +57,8 @@ struct Options {
   /// Default: 60 with `float`, and 80 with only `double`. 0 sends fewer bytes.
   std::optional<double> fading_db{};
   std::FILE* progress = stderr;  ///< Where rank 0 prints the progress line. Null: nowhere.
-  /// Your word that every step is the same and gives no error energy. It skips the sweep of the
-  /// steps, and the verdict.
+  /// Your word that every step is the same and gives no error energy. It skips the verdict,
+  /// and the sweep of the steps only compares what they send.
   /// Each may take as many steps as the run. It is off since a wrong word goes unseen. Turn it on
   /// only for a scheme that you have proved. See journal/verdict.md.
   bool validated = false;

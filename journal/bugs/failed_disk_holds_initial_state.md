@@ -21,4 +21,4 @@ One whose disk fails it gets all of it from its spare, and then holds it in memo
 **Cost.** If the initial state is not zero, each start of `solve` or `begin` sends it once, raw, and it takes twice the room. Each array that is put back takes one reduction.
 A run from rest pays one reduction at its start. Time was not measured.
 
-**What is left.** A disk that fails during the test steps, or in a verdict, may hold the only copy of the real state. The run then halts and resumes from its last checkpoint, as if the machine had failed.
+**What is left.** A disk that fails during [some test steps](disk-fails-during-a-look.md) may hold the only copy of a state. The run then halts and resumes from its last checkpoint, as if the machine had failed.

@@ -101,11 +101,19 @@ class StepAnalysis {
     const auto sent = local_.take_each(last_step_, [&](std::size_t n) {
       local_.load_probe(local_.loud());
       const auto step = [&] { trial_->step(static_cast<std::int64_t>(n)); };
-      return Swept{Certificates::key_of(local_.locally(local_.loud(), step).digest, rank)};
+      const exchange::Echo echo = local_.locally(local_.loud(), step);
+      return Swept{Certificates::key_of(echo.digest, echo.order, rank), echo.order};
     });
-    std::set known{sent[identity_->typical_step].digest};
+    const auto typical = identity_->typical_step;
+    std::set known{sent[typical].digest};
+    std::map<std::uint64_t, std::int64_t> models{{sent[typical].order, typical}};
     for (std::int64_t n = 0; n < last_step_; ++n) {
-      if (known.insert(sent[n].digest).second) stand_in(identity_->typical_step, n);
+      if (known.insert(sent[n].digest).second)
+        stand_in(models.try_emplace(sent[n].order, n).first->second, n);
+    }
+    // Else a real step with a new order of plans would have it priced.
+    for (const auto& [order, n] : models) {
+      if (findings_->cargo_varies && n != typical) findings_->odd_steps.push_back(n);
     }
   }
 

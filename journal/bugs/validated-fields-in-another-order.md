@@ -1,0 +1,13 @@
+# A validated run gave two fields each other's noise
+
+Found by a model that tested the fix of [fields in another order](fields-in-another-order.md). Script: `validated_fields_in_another_order`.
+
+**How it showed.** A `validated` `step(n)` sent two fields through one plan, in the other order in half of its steps. It ended at 7.8 tolerances, with exit code 0.
+
+**Cause.** Only the sweep compared what each use carries, and `validated` skipped it. The client's word was true: every step had the same answer.
+
+**Fix.** A lossy `validated` run with plans takes each step once with local exchanges, and prices those that send other data. It judges no answers, so it refuses nothing. The script stays compressed, and ends at 0.42.
+
+**Test.** `Pricing.CoversThemInAValidatedRunToo`.
+
+**Cost.** One local step for each step of the run, at its first start. An `advance` pays nothing.

@@ -32,7 +32,7 @@ sbx_install_pkg_config(sbx -lsbx "-I\${prefix}/${CMAKE_INSTALL_INCLUDEDIR}")
 if(SBX_FORTRAN)
   sbx_install(sbx_fortran ${CMAKE_INSTALL_LIBDIR})
   install(FILES ${PROJECT_BINARY_DIR}/fortran/sbx.mod DESTINATION ${module_dir})
-  sbx_install_pkg_config(sbx-fortran "-lsbx_fortran -lsbx -Wl,--wrap=free"
+  sbx_install_pkg_config(sbx-fortran "-lsbx_fortran -lsbx -Wl,--wrap=free,--wrap=realloc"
     "-I\${prefix}/${module_dir}")
 endif()
 

@@ -34,13 +34,22 @@ sbx_status sbx_stream_append_parts(sbx_stream* stream, int64_t step, const void*
 sbx_status sbx_stream_append_field(sbx_stream* stream, int64_t step, const void* values,
                                    size_t value_bytes, const int64_t grid[3], sbx_box box,
                                    const sbx_halo* halo) {
+  return sbx_stream_append_reals(stream, step, 0, values, value_bytes, grid, box, halo);
+}
+
+sbx_status sbx_stream_append_reals(sbx_stream* stream, int64_t step, size_t real_bytes,
+                                   const void* values, size_t value_bytes, const int64_t grid[3],
+                                   sbx_box box, const sbx_halo* halo) {
   return guarded([&] {
     const sbx::Box own = bindings::box_of(box);
     const sbx::Halo ghosts = halo != nullptr ? bindings::halo_of(*halo) : sbx::Halo{};
     const auto count =
         std::ranges::min(own.extent) > 0 ? sbx::volume(ghosts.around(own.extent)) : 0;
+    sbx::Stream::Data data{memory_at(values, count * value_bytes),
+                           static_cast<std::int64_t>(value_bytes)};
+    if (real_bytes > 0 && value_bytes % real_bytes == 0)
+      data.real_bytes = static_cast<std::int64_t>(real_bytes);
     stream_of(stream).append_field(
-        step, {memory_at(values, count * value_bytes), static_cast<std::int64_t>(value_bytes)},
-        bindings::index_of(&bindings::required(grid, "the grid")), own, ghosts);
+        step, data, bindings::index_of(&bindings::required(grid, "the grid")), own, ghosts);
   });
 }

@@ -84,11 +84,14 @@ std::uint64_t digest_of(Span memory) { return base::checksum(memory); }
 
 std::string Addresses::why_dead(const Held& held) {
   const Span memory = held.memory;
-  if (!held.watch.is_freed() && !is_unmapped(memory) && !is_freed(memory) &&
-      !is_past_the_stack(memory)) {
-    return {};
-  }
-  return fmt::format("an array that was given as '{}' no longer exists. {}", held.name, kAdvice);
+  const bool is_dead =
+      held.watch.is_freed() ||
+      (!memory.empty() && (is_unmapped(memory) || is_freed(memory) || is_past_the_stack(memory)));
+  if (!is_dead) return {};
+  return fmt::format(
+      "an array that was given as '{}' no longer exists. If an assignment has changed its size, "
+      "allocate it at its full size from the start. {}",
+      held.name, kAdvice);
 }
 
 void Addresses::forbid_stack(const std::string& name, Span memory) {

@@ -20,6 +20,11 @@ class Addresses {
   void add(std::string name, std::span<const std::byte> memory) {
     if (!memory.empty()) held_.push_back({std::move(name), memory, FreeWatch(memory.data())});
   }
+  /// A list that begins empty has a block too, which it gives up as it grows.
+  void add_if_empty(std::string name, std::span<const std::byte> memory) {
+    if (memory.empty() && memory.data() != nullptr)
+      held_.push_back({std::move(name), memory, FreeWatch(memory.data())});
+  }
   /// For `why_unfit` to give.
   void refuse(std::string why) {
     if (refusal_.empty()) refusal_ = std::move(why);

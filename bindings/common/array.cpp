@@ -58,8 +58,13 @@ void Array::require_box(std::string_view role, Type expected, const Box& box) co
                 fmt::format("{} has {} elements, but its box has {}, with any halo that was given",
                             role, size, volume(box.extent)));
   }
+  require_shape(role, box);
+}
+
+void Array::require_shape(std::string_view role, const Box& box) const {
   const auto extents = shape.extents();
-  if (size > 0 && !merges(extents, box.extent) && !merges(box.extent, extents)) {
+  if (size > 0 && size == volume(box.extent) && !merges(extents, box.extent) &&
+      !merges(box.extent, extents)) {
     throw Error(Exit::bad_input,
                 fmt::format("{} has the shape [{}], but its box has [{}], slowest axis first", role,
                             fmt::join(extents, ", "), fmt::join(box.extent, ", ")));

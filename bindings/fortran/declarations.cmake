@@ -125,7 +125,7 @@ function(write_declarations)
 
   set(prototype "([a-z0-9_]+\\*?) (sbx_[a-z_]+)\\( ?([^()]*)\\)")
   string(REGEX MATCHALL "${prototype}" prototypes "${source}")
-  list(FILTER prototypes EXCLUDE REGEX "^return |MPI_Comm |sbx_fortran_call_")
+  list(FILTER prototypes EXCLUDE REGEX "^return |^define |MPI_Comm |sbx_fortran_call_")
   foreach(found IN LISTS prototypes)
     string(REGEX MATCH "${prototype}" matched "${found}")
     append_function(functions "${CMAKE_MATCH_1}" ${CMAKE_MATCH_2} "${CMAKE_MATCH_3}")

@@ -1,5 +1,5 @@
 // A compiler's copy of an array shows itself only in the `free` that ends it. So a Fortran
-// program's calls of `free` pass through here. See journal/fortran-heap-copies.md.
+// program's calls of `free` and `realloc` pass through here. See journal/fortran-heap-copies.md.
 #include <dlfcn.h>
 
 #include <atomic>
@@ -39,6 +39,21 @@ SBX_EXPORT void __wrap_free(void* block) noexcept {
   sbx::bindings::note_free(block);
   static constinit const volatile Free programs_free = &free;  // Never inlined as the one above.
   programs_free(block);
+}
+
+/// gfortran calls it for `a = [a, x]`. Even if the block stays, the array has another size.
+SBX_EXPORT void* realloc(void* block, std::size_t size) noexcept {
+  using Realloc = void* (*)(void*, std::size_t);
+  static constinit std::atomic<Realloc> next = nullptr;
+  if (next == nullptr) next = reinterpret_cast<Realloc>(dlsym(RTLD_NEXT, "realloc"));
+  sbx::bindings::note_free(block);
+  return next.load()(block, size);
+}
+
+SBX_EXPORT void* __wrap_realloc(void* block, std::size_t size) noexcept {
+  sbx::bindings::note_free(block);
+  static constinit const volatile auto programs_realloc = &realloc;
+  return programs_realloc(block, size);
 }
 
 }  // extern "C"

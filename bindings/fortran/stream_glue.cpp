@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "c/stream.hpp"
+#include "fortran/descriptor.hpp"
 
 namespace bindings = sbx::bindings;
 using bindings::guarded;
@@ -16,7 +17,8 @@ namespace {
 /// The elements in Fortran's order. Only a section with gaps is copied.
 class Packed {
  public:
-  explicit Packed(const CFI_cdesc_t* array) {
+  /// gfortran describes an empty `7:5` as it does an assumed size, so the caller may know better.
+  explicit Packed(const CFI_cdesc_t* array, bool should_be_empty = false) {
     if (array == nullptr) return;
     const auto* first = static_cast<const std::byte*>(array->base_addr);
     std::span axes(&array->dim[0], array->rank);
@@ -25,7 +27,7 @@ class Packed {
       data_.real_bytes = 4;
     if (array->type == CFI_type_double || array->type == CFI_type_double_Complex)
       data_.real_bytes = 8;
-    if (!axes.empty() && axes.back().extent == -1) {
+    if (!axes.empty() && axes.back().extent == -1 && !should_be_empty) {
       throw sbx::Error(
           sbx::Exit::bad_input,
           "a stream cannot tell the size of this array; give a section such as a(1:n), "
@@ -71,8 +73,10 @@ sbx_status sbx_fortran_stream_append_field(sbx_stream* stream, int64_t step,
                                            const CFI_cdesc_t* values, const int64_t grid[3],
                                            sbx_box box) {
   return guarded([&] {
-    stream_of(stream).append_field(step, Packed(values).data(), bindings::index_of(grid),
-                                   bindings::box_of(box));
+    const sbx::Box own = bindings::box_of(box);
+    bindings::described(values).require_shape("the stream's field", own);
+    const Packed packed(values, std::ranges::min(own.extent) <= 0);
+    stream_of(stream).append_field(step, packed.data(), bindings::index_of(grid), own);
   });
 }
 }

@@ -1,4 +1,4 @@
-// A name that is bound to a new array leaves the old one to sbx alone. That is the only sign of it.
+// A name that is bound to a new array leaves the old one to sbx alone.
 #pragma once
 
 #include <pybind11/numpy.h>

@@ -45,17 +45,22 @@ void InitialArrays::add(std::string name, py::list latest) {
   items_.push_back({std::move(name), std::move(latest)});
 }
 
+void InitialArrays::add_fixed(std::string name, py::handle array) {
+  fixed_.push_back({std::move(name), memory_of(py::reinterpret_borrow<py::array>(array))});
+}
+
 std::string InitialArrays::why_overwritten() const {
+  std::vector<Place> places = fixed_;
+  for (const Item& item : items_) places.push_back({item.name, memory_of(array_in(item.latest))});
   std::erase_if(overwritten(), [](const Begun& begun) { return begun.owner().is_none(); });
   const auto is_spared = [](const Begun& begun) { return (*begun.spared & begun.bit) != 0; };
   const auto user_of = [&](const Begun& begun) {
-    const auto item = std::ranges::find_if(items_, [&](const Item& one) {
-      return overlap(memory_of(array_in(one.latest)), begun.memory);
-    });
-    return item != items_.end() && begun.is_unchanged() ? &*item : nullptr;
+    const auto item = std::ranges::find_if(
+        places, [&](const Place& one) { return overlap(one.memory, begun.memory); });
+    return item != places.end() && begun.is_unchanged() ? &*item : nullptr;
   };
   for (const Begun& begun : overwritten()) {
-    const Item* item = is_spared(begun) ? user_of(begun) : nullptr;
+    const Place* item = is_spared(begun) ? user_of(begun) : nullptr;
     // An array that the program drops can only have come as that run's result.
     const auto is_result = [&](const Begun& other) {
       return other.spared == begun.spared && (*other.spared & other.bit << kDropped) != 0 &&

@@ -20,10 +20,14 @@ class InitialArrays {
  public:
   /// The only item of `latest` is the array that this name's function has last returned.
   void add(std::string name, py::list latest);
+  /// An array that stays in its place, and that the run holds.
+  void add_fixed(std::string name, py::handle array);
 
   /// Collective. Restores the run, and gives its steps done. Throws `Exit::bad_input` if the run
   /// is to start from an array that another's restore has overwritten.
   std::int64_t restore(bindings::Session& session);
+  /// That refusal, for this rank, or nothing.
+  [[nodiscard]] std::string why_overwritten() const;
   void after_step(bindings::Session& session);
   void clear() { items_.clear(); }
 
@@ -31,6 +35,10 @@ class InitialArrays {
   struct Item {
     std::string name;
     py::list latest;
+  };
+  struct Place {
+    std::string name;
+    std::span<const std::byte> memory;
   };
   /// An array as a restore left it.
   struct Begun {
@@ -46,9 +54,9 @@ class InitialArrays {
 
   /// Of the process's resumed runs.
   static std::vector<Begun>& overwritten();
-  [[nodiscard]] std::string why_overwritten() const;
 
   std::vector<Item> items_;
+  std::vector<Place> fixed_;
   std::vector<Begun> begun_;
   std::int64_t steps_ = 0;
 };

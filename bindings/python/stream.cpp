@@ -54,6 +54,7 @@ void append_field(PyStream& self, std::int64_t step, const py::object& values, c
   Stream::Data data = data_of(array);
   data.native = data_of(native).bytes;
   const Box own = box_of(box);
+  described(array, Access::read).require_shape("the stream's field", own);
   const py::gil_scoped_release unlocked;
   self.stream.append_field(step, data, grid, own);
 }

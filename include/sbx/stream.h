@@ -25,6 +25,23 @@ sbx_status sbx_stream_append_parts(sbx_stream* stream, int64_t step, const void*
 sbx_status sbx_stream_append_field(sbx_stream* stream, int64_t step, const void* values,
                                    size_t value_bytes, const int64_t grid[3], sbx_box box,
                                    const sbx_halo* halo);
+/* The same for values that consist of reals of `real_bytes` each, which are tested for NaN if that
+ * is 4 or 8. From C11 on, the macro below chooses it by the pointer's type. */
+sbx_status sbx_stream_append_reals(sbx_stream* stream, int64_t step, size_t real_bytes,
+                                   const void* values, size_t value_bytes, const int64_t grid[3],
+                                   sbx_box box, const sbx_halo* halo);
+
+#if defined(__STDC_VERSION__) && __STDC_VERSION__ >= 201112L && !defined(__STDC_NO_COMPLEX__)
+/* clang-format off */
+#define SBX_POINTERS_TO(real) \
+  real*: sizeof(real), const real*: sizeof(real), \
+  real _Complex*: sizeof(real), const real _Complex*: sizeof(real)
+#define sbx_stream_append_field(stream, step, values, ...) \
+  sbx_stream_append_reals(stream, step, \
+      _Generic((values), SBX_POINTERS_TO(float), SBX_POINTERS_TO(double), default: 0), \
+      values, __VA_ARGS__)
+/* clang-format on */
+#endif
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

@@ -26,6 +26,11 @@ program fortran_data_checks
     call copy_that_is_allocated_again(220)
   case ("copy_that_outlasts_the_restore")
     call copy_that_outlasts_the_restore(30)
+  case ("lists_that_grow")
+    call list_that_grows(0)
+    call list_that_grows(1)
+  case ("fields_of_a_stream")
+    call fields_of_a_stream(7, 5)
   case ("stack_in_a_loop_of_tasks")
     call stack_in_a_loop_of_tasks()
   case ("ghost_cells")
@@ -160,6 +165,41 @@ contains
     call protect_and_restore(u(1:n, :, :, :), n)
     call run%end_step(status=status)
     if (status /= SBX_BAD_INPUT) error stop "a step ended on a part of a freed copy"
+    call run%destroy()
+  end subroutine
+
+  subroutine list_that_grows(n)
+    integer, intent(in) :: n
+    real, allocatable, target :: picks(:)
+    allocate(picks(n), source=0.0)
+    call create("one")
+    call run%protect_memory("picks", picks)
+    call run%restore(done)
+    call run%end_step()
+    picks = [picks, 1.0]
+    call run%end_step(status=status)
+    if (status /= SBX_BAD_INPUT) error stop "a list grew behind sbx's back"
+    call run%destroy()
+  end subroutine
+
+  subroutine fields_of_a_stream(first, last)
+    integer, intent(in) :: first, last
+    real, allocatable, target :: absent(:, :, :)
+    real :: u(2, 3, 8)
+    type(sbx_stream) :: movie
+    type(sbx_box) :: box
+    integer :: rank
+    u = 1
+    call MPI_Comm_rank(MPI_COMM_WORLD, rank)
+    call create("one")
+    call run%protect_image("absent", absent, [1, 1, 1], box)
+    call movie%create(run, "movie")
+    box = sbx_box([1, 1, 4 * rank + 1], [3, 2, 4 * rank + 4])
+    call movie%append_field(0, u(:, :, :4), [3, 2, 8], box, status)
+    if (status /= SBX_BAD_INPUT) error stop "a stream took a field of another shape"
+    box = sbx_box([1, 1, merge(1, first, rank == 0)], [2, 3, merge(8, last, rank == 0)])
+    call movie%append_field(0, u(:, :, box%first(3):box%last(3)), shape(u), box)
+    call movie%destroy()
     call run%destroy()
   end subroutine
 

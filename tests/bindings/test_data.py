@@ -34,7 +34,7 @@ def test_python_inputs(check: str) -> None:
     "size_in_a_default_integer", "long_fingerprints", "dummies_that_are_copies", "empty_sections",
     "state_that_returns", "copy_on_the_stack", "component_is_a_copy", "stack_without_a_store",
     "still_state", "inputs", "input_on_the_stack", "copy_that_is_allocated_again",
-    "copy_that_outlasts_the_restore", "stack_in_a_loop_of_tasks"])
+    "copy_that_outlasts_the_restore", "stack_in_a_loop_of_tasks", "lists_that_grow"])
 def test_fortran(check: str, tmp_path: Path) -> None:
     assert "passed" in mpirun([FORTRAN, check, tmp_path], (1,)).stdout
 
@@ -73,6 +73,36 @@ def test_fortran_destroys_a_failed_run_without_the_other_ranks(tmp_path: Path) -
 
 def test_an_image_in_plain_memory_resumes_only_on_its_box(tmp_path: Path) -> None:
     assert "passed" in mpirun([FORTRAN, "memory_on_other_boxes", tmp_path], (1, 1)).stdout
+
+
+def test_a_fortran_field_has_its_boxs_shape_or_both_are_empty(tmp_path: Path) -> None:
+    assert "passed" in mpirun([FORTRAN, "fields_of_a_stream", tmp_path], (1, 1)).stdout
+
+
+@pytest.mark.parametrize("values, code", [
+    ("float u[] = {NAN}", 70), ("const double u[] = {INFINITY}", 70), ("int u[] = {-1}", 0)])
+def test_a_stream_of_c_tests_its_reals(tmp_path: Path, values: str, code: int) -> None:
+    source, program = tmp_path / "client.c", tmp_path / "client"
+    source.write_text("""
+        #include <math.h>
+        #include <sbx/stream.h>
+        int main(int count, char** words) {
+          MPI_Init(&count, &words);
+          sbx_options options = sbx_default_options();
+          options.steps = 1;
+          options.checkpoint_folder = words[1];
+          sbx_run* run; sbx_stream* movie; VALUES;
+          sbx_check(sbx_run_create(MPI_COMM_WORLD, &options, &run));
+          sbx_check(sbx_stream_create(run, "movie", &movie));
+          int rank; MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+          sbx_check(sbx_stream_append_field(movie, SBX_HEADER, u, sizeof *u, (int64_t[]){2, 1, 1},
+                                            (sbx_box){{rank, 0, 0}, {1, 1, 1}}, NULL));
+          sbx_stream_destroy(movie); sbx_run_destroy(run);
+          return MPI_Finalize();
+        }""".replace("VALUES", values))
+    run([CACHE["MPI_CXX_COMPILER"], f"-I{ROOT}/include", f"-I{BUILD}/include", "-xc", source,
+         "-xnone", BUILD / "lib/libsbx.so", "-o", program, f"-Wl,-rpath,{BUILD}/lib"], 0)
+    mpirun([program, tmp_path / "out"], (1, 1), code)
 
 
 def test_fortran_flushes_its_units_before_it_ends_a_job(tmp_path: Path) -> None:

@@ -57,13 +57,13 @@ def items_of(container: Any) -> Iterator[Link]:
 
 def attribute(name: str) -> Link:
     """It runs none of the program's code, as a property would."""
-    def link(owner: Any) -> object:
+    def link(name: str, owner: Any) -> object:
         for holder in owner, *type(owner).__mro__:
             if name in getattr(holder, "__dict__", ()):
                 found = vars(holder)[name]
                 return found.__get__(owner) if type(found) is MemberDescriptorType else found
         raise AttributeError(name)
-    return link
+    return functools.partial(link, name)
 
 
 def links_of(value: Any, words: set[str]) -> Iterator[Link]:
@@ -117,6 +117,20 @@ def paths_to_arrays(functions: object, words: set[str]) -> list[tuple[Path, obje
     return found
 
 
+def reach(root: object, words: set[str]) -> list[tuple[Path, object]]:
+    """Searches again for as long as it meets new words."""
+    known = -1
+    while known < len(words):
+        known = len(words)
+        reached = paths_to_arrays(root, words)
+    return reached
+
+
+def word_of(path: Path) -> str:
+    """The name or key that it ends with, if it has one."""
+    return str(path[-1].args[0]) if isinstance(path[-1], functools.partial) else ""
+
+
 def with_bases(array: object) -> Iterator[object]:
     while isinstance(array, np.ndarray):
         yield array
@@ -126,11 +140,7 @@ def with_bases(array: object) -> Iterator[object]:
 def watch(functions: tuple[object, ...], arrays: Iterable[object]) -> list[Callable[[], bool]]:
     """For each array, a test of whether the functions still reach it as they do now. The tests hold
     no array, so the caller must."""
-    words: set[str] = set()
-    known = -1
-    while known < len(words):
-        known = len(words)
-        reached = paths_to_arrays(functions, words)
+    reached = reach(functions, set())
 
     def test_of(array: object) -> Callable[[], bool]:
         own = set(map(id, with_bases(array)))

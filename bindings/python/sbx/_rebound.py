@@ -1,0 +1,132 @@
+"""Sees a loop that binds a protected array's name to a new array, while something else keeps the
+old one. See journal/bugs/python-image-bound-anew.md."""
+
+import dis
+import inspect
+import sys
+import weakref
+import zlib
+from collections.abc import Iterator
+from dataclasses import dataclass
+from types import CodeType, FrameType, SimpleNamespace
+from typing import Any
+
+import numpy as np
+
+from . import _names
+
+# Those of all the process's runs, by their ids.
+PROTECTED: "weakref.WeakValueDictionary[int, Any]" = weakref.WeakValueDictionary()
+
+
+def variables_of(scope: Any) -> dict[str, object]:
+    """Of a running frame, or of a function."""
+    if not isinstance(scope, FrameType):
+        function = getattr(scope, "__func__", scope)
+        if not inspect.isfunction(function):
+            return {"": scope}
+        cells = zip(function.__code__.co_freevars, function.__closure__ or ())
+        own = {name: _names.follow(cell, (lambda it: it.cell_contents,)) for name, cell in cells}
+        return globals_in(function.__code__, function.__globals__) | own | {"": scope}
+    found = globals_in(scope.f_code, scope.f_globals)
+    if not scope.f_code.co_flags & inspect.CO_OPTIMIZED:
+        return found
+    snapshot = scope.f_locals
+    found.update(snapshot)
+    # Before Python 3.13 the frame keeps this copy, which would outlive a `del` of an array or a
+    # run. A fourth reference is the program's own `locals()`.
+    if type(snapshot) is dict and sys.getrefcount(snapshot) <= 3:
+        code = scope.f_code
+        for name in code.co_varnames + code.co_cellvars + code.co_freevars:
+            snapshot.pop(name, None)
+    return found
+
+
+def globals_in(code: CodeType, module: dict[str, Any]) -> dict[str, object]:
+    return {name: module[name] for name in code.co_names if name in module}
+
+
+def assignments_in(code: CodeType) -> dict[str, bool]:
+    """For each variable or attribute that it binds, whether a line makes it from itself."""
+    read: set[object] = set()
+    bound: dict[str, bool] = {}
+    lines = dict(dis.findlinestarts(code))
+    line = None
+    for word in dis.get_instructions(code):
+        line = lines.get(word.offset, line)
+        if word.opcode not in (*dis.hasname, *dis.haslocal, *dis.hasfree):
+            continue
+        for name in word.argval if isinstance(word.argval, tuple) else [word.argval]:
+            if word.opname.startswith("STORE"):
+                bound[name] = bound.get(name, False) or (line, name) in read
+            else:
+                read.add((line, name))
+    return bound
+
+
+@dataclass
+class Item:
+    name: str
+    array: "weakref.ref[Any]"
+    is_sum: bool
+
+
+@dataclass
+class Names:
+    """The ways in which one scope reached an item as it began."""
+    item: Item
+    paths: list[_names.Path]
+    updated: list[_names.Path]  # Those that the scope makes from themselves, as in `a = a + b`.
+    checksum: int
+
+    def have_left(self, variables: object) -> bool:
+        array: Any = self.item.array()
+        ends = [_names.follow(variables, path) for path in self.paths]
+        if not any(end is array for end in ends):
+            return any(replaces(end, array) for end in ends)
+        # The scope may use one name for other things, and sum through another.
+        return (any(replaces(_names.follow(variables, path), array) for path in self.updated)
+                and checksum_of(array) == self.checksum)
+
+
+def checksum_of(array: Any) -> int:
+    return zlib.crc32(np.ascontiguousarray(array).data)
+
+
+def replaces(new: object, old: Any) -> bool:
+    """A program may swap protected arrays, or copy the new one into the old."""
+    return (isinstance(new, np.ndarray) and new.shape == old.shape
+            and not any(np.may_share_memory(new, each) for each in list(PROTECTED.values()))
+            and not np.all((new.astype(old.dtype) == old) | (old != old)))
+
+
+class Watch:
+    """Of one run. It holds no array and no frame."""
+
+    def __init__(self) -> None:
+        self.items: list[Item] = []
+        self.scopes: dict[object, list[Names]] = {}
+
+    def add(self, name: str, array: Any, is_sum: bool) -> None:
+        PROTECTED[id(array)] = array
+        self.items.append(Item(name, weakref.ref(array), is_sum))
+
+    def find_names(self, variables: SimpleNamespace, code: CodeType | None) -> Iterator[Names]:
+        words = _names.words_in(code) if code else set()
+        bound = assignments_in(code) if code else {}
+        reached = _names.reach(variables, {*words, *vars(variables), "__call__"})
+        for item in self.items:
+            paths = [path for path, end in reached if end is item.array()]
+            updated = [path for path in paths if item.is_sum and bound.get(_names.word_of(path))]
+            if paths:
+                yield Names(item, paths, updated, checksum_of(item.array()) if updated else 0)
+
+    def look(self, scope: Any) -> str:
+        """Names an item that this scope has left since the first look at it, or nothing."""
+        code = scope.f_code if isinstance(scope, FrameType) else getattr(scope, "__code__", None)
+        if not self.scopes.get(code, self.items):
+            return ""
+        variables = SimpleNamespace(**variables_of(scope))
+        if code not in self.scopes:
+            self.scopes[code] = list(self.find_names(variables, code))
+        return next((one.item.name for one in self.scopes[code] if one.have_left(variables)), "")

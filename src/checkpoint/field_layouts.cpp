@@ -8,6 +8,7 @@
 
 #include "checkpoint/items.hpp"
 #include "checkpoint/manifest_head.hpp"
+#include "checkpoint/test_steps.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -81,8 +82,11 @@ void FieldLayouts::note_transform(std::size_t number, const Transform& transform
     const Reals values = items_->values_of(i);
     Roles& roles = roles_[name];
     roles.as_spectrum |= place_in(transform.spectrum, values).has_value();
-    if (const auto start = place_in(transform.field, values))
+    if (const auto start = place_in(transform.field, values)) {
       roles.as_field[*start] = *start + bytes_of(transform.field).size();
+      roles.is_field_of_step |=
+          steps_ > 0 || awaits_transforms_ || TestSteps::under_way() != nullptr;
+    }
   }
   if (Layout& layout = layouts_.at(number); layout.has_moved)
     refuse_restored_spectrum(layout, transform);
@@ -123,8 +127,14 @@ auto FieldLayouts::survey() -> std::vector<Standing> {
     const Roles& roles = roles_[items[i].name];
     ask(declared_.contains(items[i].name));
     ask(!roles.as_spectrum);
-    ask(roles.covers(raw_bytes(items[i], boxes[i])));
-    for (const Layout& layout : layouts_) ask(has_size_of(layout, boxes[i]));
+    // A set-up may turn a field into its spectrum, and only a second step tells it from a step.
+    const bool may_be_set_up = steps_ > 1 && !roles.as_field.empty() && !roles.is_field_of_step;
+    ask(roles.covers(raw_bytes(items[i], boxes[i])) && !may_be_set_up);
+    for (const Layout& layout : layouts_) {
+      ask(has_size_of(layout, boxes[i]));
+      ask(fits_some_modes(layout, items[i], boxes[i]));
+      ask(!departs_from_space(layout, items[i], boxes[i]));
+    }
   }
   comm_->start_all_reduce(std::span(flags), MPI_MIN).wait();
 
@@ -139,10 +149,17 @@ auto FieldLayouts::survey() -> std::vector<Standing> {
     const bool is_covered = answer();
     field.is_in_space = !field.may_be_spectrum && (is_covered || in_space_.contains(field.name));
     for (const Layout& layout : layouts_) {
-      const bool fits = answer() && !field.is_in_space;
-      field.may_be_spectrum |= fits;
-      if (fits && layout.has_moved && !is_declared && restored_.contains(field.name))
+      const bool has_size = answer();
+      const bool fits_modes = answer();
+      const bool follows_space = answer();
+      if (field.is_in_space) continue;
+      field.is_split_by_modes |= !has_size && fits_modes && !follows_space;
+      field.may_be_spectrum |= has_size || field.is_split_by_modes;
+      const bool fits = has_size || field.is_split_by_modes || split_by_modes_.contains(field.name);
+      if (fits && layout.has_moved && !is_declared && restored_.contains(field.name)) {
         doubtful_ = field.name;
+        doubt_ = has_size ? "has the size of" : "is split among the ranks like";
+      }
     }
     if (!is_declared) all.push_back(std::move(field));
   }
@@ -150,7 +167,7 @@ auto FieldLayouts::survey() -> std::vector<Standing> {
 }
 
 void FieldLayouts::refuse_doubtful() const {
-  if (!doubtful_.empty()) throw refusal(doubtful_, "has the size of");
+  if (!doubtful_.empty()) throw refusal(doubtful_, doubt_);
 }
 
 void FieldLayouts::note_loaded(const ManifestHead& head) {
@@ -181,6 +198,7 @@ void FieldLayouts::after_restore(const KnownLayouts& stored,
   is_restored_ = true;
   restored_.insert(restored.begin(), restored.end());
   in_space_.insert(stored.in_space.begin(), stored.in_space.end());
+  split_by_modes_.insert(stored.split_by_modes.begin(), stored.split_by_modes.end());
   use_ = stored.use;
   awaits_transforms_ = use_ == WavenumberUse::unknown;
   if (use_ == WavenumberUse::none) {
@@ -194,6 +212,7 @@ void FieldLayouts::after_restore(const KnownLayouts& stored,
 }
 
 void FieldLayouts::after_step() {
+  ++steps_;
   if (!std::exchange(awaits_transforms_, false) || doubtful_.empty()) return;
   survey();
   if (use_ == WavenumberUse::some) refuse_doubtful();
@@ -201,7 +220,10 @@ void FieldLayouts::after_step() {
 
 KnownLayouts FieldLayouts::before_save(const std::function<void(const std::string&)>& warn) {
   awaits_transforms_ = false;
-  if (!is_restored_ || layouts_.empty()) return {{in_space_.begin(), in_space_.end()}, use_};
+  if (!is_restored_ || layouts_.empty())
+    return {{in_space_.begin(), in_space_.end()},
+            use_,
+            {split_by_modes_.begin(), split_by_modes_.end()}};
   const auto all = survey();
   KnownLayouts known{.use = use_};
   if (use_ != WavenumberUse::some) return known;
@@ -209,6 +231,7 @@ KnownLayouts FieldLayouts::before_save(const std::function<void(const std::strin
   for (Layout& layout : layouts_) layout.is_adopted = true;
   for (const Standing& field : all) {
     if (field.is_in_space) known.in_space.push_back(field.name);
+    if (field.is_split_by_modes) known.split_by_modes.push_back(field.name);
     if (!field.may_be_spectrum || !warned_.insert(field.name).second) continue;
     warn(
         fmt::format("{} may be a spectrum, so the run will resume only on the same ranks, machines "

@@ -1,6 +1,6 @@
-// Which protected fields are known to lie over their boxes. Any other that has a spectrum's size
-// may be one, and must not come back to ranks that hold other wavenumbers. docs/fft.md has the
-// rule.
+// Which protected fields are known to lie over their boxes. Any other that has a spectrum's size,
+// or is split as one, may be one, and must not come back to ranks that hold other wavenumbers.
+// docs/fft.md has the rule.
 #pragma once
 
 #include <cstddef>
@@ -32,6 +32,7 @@ enum class WavenumberUse : std::uint8_t {
 struct KnownLayouts {
   std::vector<std::string> in_space{};  ///< The fields that transforms have shown to be so.
   WavenumberUse use = WavenumberUse::none;
+  std::vector<std::string> split_by_modes{};  ///< Those that may be a part of a spectrum.
 };
 
 /// Every call is collective unless it says otherwise. Each refusal throws `Exit::bad_input`.
@@ -72,6 +73,7 @@ class FieldLayouts {
     std::map<std::size_t, std::size_t>
         as_field;  ///< The end of each stretch by its start, in bytes.
     bool as_spectrum = false;
+    bool is_field_of_step = false;  ///< One has taken it for a field, and was surely no set-up.
     [[nodiscard]] bool covers(std::size_t bytes) const;
   };
   /// A field that is not declared, as all ranks see it.
@@ -79,6 +81,7 @@ class FieldLayouts {
     std::string name;
     bool is_in_space = false;
     bool may_be_spectrum = false;  ///< Of any layout.
+    bool is_split_by_modes = false;
   };
 
   [[nodiscard]] bool has_moved(std::size_t number) const;
@@ -96,12 +99,15 @@ class FieldLayouts {
   std::set<std::string> declared_;
   std::set<std::string> restored_;
   std::set<std::string> in_space_;
+  std::set<std::string> split_by_modes_;  ///< In the checkpoint that was restored.
   std::set<std::string> warned_;
   std::map<std::string, Roles> roles_;
-  std::string doubtful_;  ///< A field that may have come back to other wavenumbers, or nothing.
+  std::string doubtful_;    ///< A field that may have come back to other wavenumbers, or nothing.
+  const char* doubt_ = "";  ///< What it has in common with a spectrum.
   WavenumberUse use_ = WavenumberUse::none;
   bool is_used_ = false;  ///< By this rank, in this start.
   bool is_restored_ = false;
+  std::int64_t steps_ = 0;  ///< Of this start.
   bool awaits_transforms_ = false;
 };
 

@@ -46,6 +46,8 @@ void Saver::save_next() {
 }
 
 void Saver::after_loop() {
+  // A resume from the held save would begin past the test that has just ended the loop.
+  if (kept_.holds_commit()) offered_.ledger = open_.loop().snapshot().moment.ledger;
   if (inner_.is_asked && everywhere(open_.is_sealed())) save_at_seal();
 }
 
@@ -64,12 +66,15 @@ void Saver::save_at_seal() {
   note_wait(began_s);
 }
 
+void Saver::complete_asked_save() {
+  if (inner_.asked_step != saved_step_ || !kept_.holds_commit()) return;
+  kept_.release_commit();
+  session_.await(drain);
+}
+
 void Saver::before_inner_run() {
   // By the word of `save_next`, that step has all its results.
-  if (inner_.asked_step == saved_step_ && kept_.holds_commit()) {
-    kept_.release_commit();
-    session_.await(drain);
-  }
+  complete_asked_save();
   if (everywhere(open_.is_sealed())) save_at_seal();
 }
 

@@ -79,4 +79,26 @@ bool has_size_of(const SpectrumLayout& layout, const Box& box) {
   return layout.size == 0 ? values == 0 : values > 0 && values % layout.size == 0;
 }
 
+bool fits_some_modes(const SpectrumLayout& layout, const Item& item, const Box& box) {
+  const Index3& grid = layout.grid;
+  if (item.grid[0] == grid[0] && item.grid[1] == grid[1] && item.grid[2] % grid[2] == 0)
+    return false;
+  for (std::size_t axis = 0; axis < 3 && volume(box.extent) > 0; ++axis) {
+    const std::int64_t most =
+        layout.is_split.at(axis) ? layout.extent[axis] * (axis == 2 ? 2 : 1) : 0;
+    if (box.extent[axis] != item.grid[axis] && box.extent[axis] > most) return false;
+  }
+  return true;
+}
+
+bool departs_from_space(const SpectrumLayout& layout, const Item& item, const Box& box) {
+  for (std::size_t axis = 0; axis < 3 && volume(box.extent) > 0; ++axis) {
+    const std::int64_t reals = axis == 2 && item.is_complex ? 2 : 1;
+    const bool follows = box.origin[axis] == reals * layout.box.origin[axis] &&
+                         box.extent[axis] == reals * layout.box.extent[axis];
+    if (box.extent[axis] != item.grid[axis] && !follows) return true;
+  }
+  return false;
+}
+
 }  // namespace sbx::checkpoint

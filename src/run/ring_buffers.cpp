@@ -13,7 +13,17 @@ namespace {
 using Serial = base::Serial<base::Integers::fixed>;
 
 constexpr std::uint8_t kFormatVersion = 1;
-constexpr std::int64_t kLargestRing = 6;
+constexpr std::int64_t kLargestRing = 64;
+/// A solver that makes new arrays has its first one kept alive for so many steps.
+constexpr std::int64_t kStepsHeld = 6;
+
+std::string refusal(const std::string& item, std::int64_t size) {
+  return fmt::format(
+      "the buffer of {} depends on the step's number, as in ring[n % {}], but sbx restored it "
+      "before the program knew that number, and so into another buffer. Count the steps since "
+      "the restore in its place, or rotate the buffers themselves",
+      item, size);
+}
 
 /// Whether `offset` is that of the ring's `slot`. On other ranks the buffers have another size, so
 /// those that lie side by side are also counted in buffers, of which the present ones have `bytes`.
@@ -97,11 +107,7 @@ void RingBuffers::require_turns_by_steps(bool is_last_chance) const {
         (steps_ == 0 && offset != 0) ||
         is_at(ring, (first_step_ + steps_) % size, offset, state_->memory(array).size());
     if (!goes_by_number || (offset != 0 && !is_last_chance)) continue;
-    why = fmt::format(
-        "the buffer of {} depends on the step's number, as in ring[n % {}], but sbx restored it "
-        "before the program knew that number, and so into another buffer. Count the steps since "
-        "the restore in its place, or rotate the buffers themselves",
-        (*state_)[array].item, size);
+    why = refusal((*state_)[array].item, size);
   }
   comm_->refuse_together(why);
 }
@@ -110,7 +116,7 @@ void RingBuffers::follow(std::size_t array) {
   Track& track = tracks_[array];
   auto& addresses = track.addresses;
   auto& ring = stored_.rings[array];
-  if (steps_ > kLargestRing) track.holder.reset();
+  if (steps_ > kStepsHeld) track.holder.reset();
   if (track.is_broken || state_->memory(array).empty()) return;
   const std::uint64_t address = address_of(array);
   if (track.is_closed) {
@@ -135,6 +141,19 @@ void RingBuffers::after_step(std::int64_t steps_done, std::span<const std::uint6
     require_turns_by_steps(false);
   }
   for (std::size_t array = 0; array < tracks_.size(); ++array) follow(array);
+}
+
+void RingBuffers::before_test_steps() {
+  if (!tracks_.empty() && first_step_ > 0 && steps_ == 0) {
+    std::string why;
+    for (std::size_t array = 0; array < tracks_.size(); ++array) {
+      const Track& track = tracks_[array];
+      if (address_of(array) != track.addresses[0] && state_->digest(array) != track.restored_digest)
+        why = refusal((*state_)[array].item, 3);
+    }
+    comm_->refuse_together(why);
+  }
+  lose_track();
 }
 
 void RingBuffers::before_finish() {

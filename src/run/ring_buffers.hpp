@@ -33,8 +33,9 @@ class RingBuffers {
   [[nodiscard]] Bytes item(bool is_clients_loop);
   /// After the restore of such a loop.
   void begin(std::int64_t steps_done);
-  /// Test steps turn a ring too.
-  void lose_track() { tracks_.clear(); }
+  /// Collective. Throws `Exit::bad_input` if an array has left its restored values behind. Test
+  /// steps turn a ring too, so it is not followed past them.
+  void before_test_steps();
 
   /// Both are collective, and throw `Exit::bad_input` if an array is where the step's number would
   /// put it, and not where the steps since the restore would. `digests` are the state's.
@@ -56,6 +57,7 @@ class RingBuffers {
   void note_moved_values(std::span<const std::uint64_t> digests);
   void require_turns_by_steps(bool is_last_chance) const;
   void follow(std::size_t array);
+  void lose_track() { tracks_.clear(); }
 
   const comm::Communicator* comm_;
   State* state_;

@@ -31,16 +31,24 @@ std::string refusal(Seal::When when, bool is_ending, const std::string& name) {
   return fmt::format(
       "{} has changed since the last end_step. If that work follows the loop, move it after "
       "finish. If it follows each step, move it before end_step, and start over with a new folder, "
-      "since each checkpoint lacks it",
-      name);
+      "since each checkpoint lacks it{}",
+      name,
+      when == Seal::When::end_step
+          ? ". If it begins a step, test whether the loop is over before it. After an error, call "
+            "neither end_here nor finish, and give the same command again"
+          : "");
 }
 
 }  // namespace
 
 void Seal::take(When when) {
+  take_bytes(when);
+  for (std::size_t array = 0; array < state_->size(); ++array) add(true, array);
+}
+
+void Seal::take_bytes(When when) {
   lift();
   checksums_.clear();
-  for (std::size_t array = 0; array < state_->size(); ++array) add(true, array);
   for (std::size_t item = 0; item < bytes_->size(); ++item) add(false, item);
   when_ = when;
 }
@@ -55,11 +63,13 @@ void Seal::take_arrays(std::uint64_t arrays) {
 
 std::string Seal::why_broken(bool is_ending) const {
   if (!when_) return "";
+  // A `save` may be collective, so a rank that finds a change goes on calling them.
+  std::string why;
   for (const auto& [is_array, index, value] : checksums_) {
-    if (checksum_of(is_array, index) == value) continue;
-    return refusal(*when_, is_ending, is_array ? (*state_)[index].item : (*bytes_)[index].name);
+    if (checksum_of(is_array, index) == value || !why.empty()) continue;
+    why = refusal(*when_, is_ending, is_array ? (*state_)[index].item : (*bytes_)[index].name);
   }
-  return "";
+  return why;
 }
 
 void Seal::add(bool is_array, std::size_t index) {

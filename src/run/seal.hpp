@@ -21,13 +21,16 @@ class Seal {
   enum class When : std::uint8_t {
     restore,
     end_of_loop,
-    last_end_step,  ///< Of a lone run.
+    last_end_step,  ///< Of a lone run, as is the next.
+    end_step,
   };
 
   /// Both must outlive it.
   Seal(State& state, const std::vector<ClientData>& bytes) : state_(&state), bytes_(&bytes) {}
 
   void take(When when);
+  /// The same without the arrays.
+  void take_bytes(When when);
   /// At the restore of a record of 0.4, which lists the `arrays` that its cut has in mid-step. Each
   /// has a bit, by its number modulo 64.
   void take_arrays(std::uint64_t arrays);

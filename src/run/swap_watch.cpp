@@ -67,6 +67,9 @@ auto SwapWatch::patterns() const -> std::vector<Pattern> {
       ranks.push_back(change.ranks);
     }
   }
+  for (const Sample& last : last_samples_)
+    samples.push_back(std::ranges::count_if(
+        last.samples, [](std::uint64_t bits) { return std::bit_cast<double>(bits) != 0; }));
   comm_->start_all_reduce(std::span(samples), MPI_SUM).wait();
   comm_->start_all_reduce(std::span(ranks), MPI_SUM).wait();
 
@@ -75,6 +78,7 @@ auto SwapWatch::patterns() const -> std::vector<Pattern> {
     const auto counts = std::span(samples).subspan(array * steps, steps);
     const std::int64_t most = std::ranges::max(counts);
     all[array].is_widespread = most >= kManySamples || 8 * most >= volume((*state_)[array].grid);
+    all[array].is_at_rest = samples[all.size() * steps + array] == 0;
     for (std::size_t step = 0; step < steps; ++step) {
       const bool rests =
           ranks[array * steps + step] == 0 || (counts[step] == 0 && most >= kManySamples);
@@ -100,7 +104,7 @@ void SwapWatch::judge() const {
     // A few values may be an output, as along a well, but only of a field that goes on in their
     // rests or has yet to begin, and not of one that takes turns with them.
     const auto goes_on = [&](const Pattern& other) {
-      return other.steps == 0 || (other.steps & ~steps) != 0;
+      return (other.steps == 0 && other.is_at_rest) || (other.steps & ~steps) != 0;
     };
     const auto takes_over = [&](const Pattern& other) {
       return other.steps != 0 && (other.steps & steps) == 0;

@@ -36,6 +36,7 @@ class SwapWatch {
   struct Pattern {
     std::uint64_t steps = 0;  ///< A bit for each that changed the array, the latest lowest.
     bool is_widespread = false;
+    bool is_at_rest = false;  ///< All its samples are 0.
   };
 
   [[nodiscard]] Sample sample(std::size_t array) const;

@@ -36,7 +36,11 @@ class StepAnalysis {
     findings_->quiet_steps = last_step_;
     findings_->loudest_step = identity_->typical_step;
     if (last_step_ < 2 * kStartUpSteps) give_reason("the run has too few steps to check");
-    if (can_follow()) look_at_all_steps();
+    if (can_follow()) {
+      look_at_all_steps();
+    } else if (plan_->wants_signature) {
+      checks_.require_replay_of_noise();
+    }
     if (can_follow() && plan_->wants_signature) {
       signature_.answer = checks_.typical_answer();
       signature_.samples = checks_.samples();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "verify/identity.hpp"
 #include "verify/ladder.hpp"
@@ -134,6 +135,17 @@ void StepChecks::require_replay(const Sketch& departure) const {
     const double most = kReplayShare / 2 * departure.size(i) + loudest * identity_->sizes[i];
     if (departure.norm(i) > most) refuse_hidden_state();
   }
+}
+
+// The noise is sized by what a step leaves, so that no source drowns it.
+void StepChecks::require_replay_of_noise() {
+  change(false);
+  std::vector<double> sizes = state_->largest();
+  for (double& size : sizes) size = std::isfinite(size) ? size : 0;
+  const std::vector<double> own = std::exchange(start_largest_, std::move(sizes));
+  const Sketch departure = change(true) - change(true);
+  start_largest_ = own;
+  require_replay(departure);
 }
 
 // Arrays differ in their units. With the same energy in each, none hides in another's round-off.

@@ -40,7 +40,9 @@ class StepChecks {
   bool begin();
   /// Once the findings know the loudest step. Returns whether the step is linear at every size.
   bool climb_ladder(bool sources_are_known);
-  /// In place of those two, if the identity is complete and only answers are wanted.
+  /// In place of that, for a step that gets no further test. A state of rest shows nothing.
+  void require_replay_of_noise();
+  /// In place of all these, if the identity is complete and only answers are wanted.
   void resume();
 
   /// The start with a little noise, which any solver can bear. Returns the amplitude of the noise.

@@ -52,7 +52,12 @@ void SwapWatch::after_step(bool before_checkpoint, std::span<const std::uint64_t
     before = std::move(now);
   }
   if (is_first) return;
-  if (++steps_ >= kFewestSteps && (before_checkpoint || std::has_single_bit(steps_))) judge();
+  if (++steps_ >= kFewestSteps && (before_checkpoint || std::has_single_bit(steps_)))
+    judge(before_checkpoint);
+}
+
+void SwapWatch::before_finish() {
+  if (awaits_save_) judge(true);
 }
 
 // A source or a boundary may touch the buffer whose turn it is not. So an array also rests if a
@@ -88,7 +93,8 @@ auto SwapWatch::patterns() const -> std::vector<Pattern> {
   return all;
 }
 
-void SwapWatch::judge() const {
+void SwapWatch::judge(bool before_save) {
+  awaits_save_ = false;
   const std::uint64_t every_step = (std::uint64_t{1} << std::min(steps_, kMostSteps)) - 1;
   const auto changes = patterns();
   const auto is_periodic = [&](const Pattern& pattern) {
@@ -109,9 +115,9 @@ void SwapWatch::judge() const {
     const auto takes_over = [&](const Pattern& other) {
       return other.steps != 0 && (other.steps & steps) == 0;
     };
-    if (!changes[array].is_widespread && std::ranges::any_of(changes, goes_on) &&
-        std::ranges::none_of(changes, takes_over))
-      continue;
+    const bool may_be_output =
+        !changes[array].is_widespread && std::ranges::none_of(changes, takes_over);
+    if (may_be_output && std::ranges::any_of(changes, goes_on)) continue;
     // A filter may change an array out of turn. But one that gathers a peak also rests now and
     // then, so any but an array with energy in it must keep the exact period.
     const auto rests = ~steps & every_step;
@@ -123,6 +129,11 @@ void SwapWatch::judge() const {
     const bool half_frozen = array > 0 && (*state_)[array - 1].item == item &&
                              (steps ^ changes[array - 1].steps) == every_step;
     if (!is_periodic(changes[array]) && !takes_turns && !half_frozen) continue;
+    // An array that stands still and is not 0 may be a constant, so it must begin by the next save.
+    if (may_be_output && !before_save && std::ranges::count(changes, 0U, &Pattern::steps) > 0) {
+      awaits_save_ = true;
+      continue;
+    }
     throw Error(Exit::bad_input,
                 fmt::format("the memory protected as {} does not change in every step, so the "
                             "solver swaps or rebinds its arrays, and a restart would mix them up. "

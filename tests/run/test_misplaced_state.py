@@ -59,6 +59,7 @@ def test_a_constant_does_not_excuse_a_small_field_that_is_swapped(tmp_path: Path
             for n in range(run.restore(), 20):
                 (v, u)[n % 2][...] = 0.9 * (u, v)[n % 2] * wind
                 run.end_step()
+            run.finish()
     assert "does not change in every step" in refusal(start)""", tmp_path)
 
 

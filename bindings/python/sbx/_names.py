@@ -128,7 +128,8 @@ def reach(root: object, words: set[str]) -> list[tuple[Path, object]]:
 
 def word_of(path: Path) -> str:
     """The name or key that it ends with, if it has one."""
-    return str(path[-1].args[0]) if isinstance(path[-1], functools.partial) else ""
+    last = path[-1]
+    return str(last.args[0]) if isinstance(last, functools.partial) else ""
 
 
 def with_bases(array: object) -> Iterator[object]:

@@ -30,7 +30,7 @@ class Job::Rank final : public World {
  public:
   Rank(Job& job, int number, int place)
       : machine(job.plan_.machines[place]),
-        participant(*this, number, {{"/a/store", "/out/.sbx", "/archive"}}, job.plan_.hung_after_s),
+        participant(*this, number, job.plan_.roots, job.plan_.hung_after_s),
         job_(job),
         site_(job.site_),
         number_(number) {

@@ -44,6 +44,7 @@ struct JobPlan {
   bool shared_out = false;
   bool cached_names = false;  ///< Every store is on NFS with its default options.
   Settings settings;
+  Roots roots{{"/a/store", "/out/.sbx", "/archive"}};
 };
 
 class Job {

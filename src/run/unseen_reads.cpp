@@ -115,12 +115,15 @@ auto Run::Impl::compare_earlier_runs(const std::optional<run::CheckRecord>& stor
 }
 
 void Run::Impl::settle_doubt(const Doubt& doubt) {
-  if (!doubt.cause.empty() && steps_done() > 0 && !checks_.is_own_restart()) {
+  if (!doubt.cause.empty() && steps_done() > 0 && (doubt.is_certain || !checks_.is_own_restart())) {
     if (!doubt.may_start_over) {
-      throw Error(Exit::bad_input,
-                  fmt::format("the store holds step {}, but {}. Otherwise give this run a new "
-                              "folder. Nothing is lost",
-                              steps_done(), doubt.cause));
+      throw Error(
+          Exit::bad_input,
+          fmt::format(
+              "the store holds step {}, but {}. Otherwise give this run a new "
+              "folder{}. Nothing is lost",
+              steps_done(), doubt.cause,
+              open_.erasures().empty() ? "" : ", and also the run whose frames it has erased"));
     }
     if (resumed_.why_stale.empty()) resumed_.why_stale = doubt.cause;
     return;

@@ -214,6 +214,23 @@ def test_the_final_field_may_replace_an_array_that_was_recalled(tmp_path: Path) 
     assert (folders.exported(tmp_path, "run", "final") == 6).all()
 
 
+def test_erased_frames_are_made_again_for_a_reader_that_starts_over(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run("forward", 2, compress="off") as forward:
+        forward.protect_field("u", u, *where)
+        frames = sbx.Series(forward, "frames", u.dtype, *where)
+        forward.solve(**count(u), after_step=lambda n: frames.append(n, u))
+        with open_run("backward", compress=words[0]) as run:
+            run.protect_image("image", image, *where)
+            run.output_steps(at=[100])
+            run.solve(**swapping(run, v), after_step=lambda n: (
+                np.add(image, frames.read(2) * v, out=image), frames.erase()))"""
+    right = told(program, tmp_path / "right", "off")
+    assert told(program, tmp_path / "job", "always") != right
+    folders.start(SWAP + program + TELL, tmp_path / "job", "off", code=75)
+    assert told(program, tmp_path / "job", "off") == right
+
+
 def old_stores(root: Path) -> list[dict[str, str]]:
     shutil.unpack_archive(OLD / "threshold.tar.xz", root)
     stores = [{"SBX_STORE": str(root / f"threshold/store-m{machine}")} for machine in (1, 0)]

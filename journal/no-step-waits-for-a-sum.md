@@ -23,9 +23,9 @@ Two steps bring every rank to the sum, by a row and a column. The third is for i
 
 - While the field grows, the energy is read in every step, and one that is a step older would cost bits. Those steps keep a reduction each, and two steps of slack.
 - A longer round of the agreement delays a stop by up to two rounds. So it lasts 12 ms for each rank at most, and never over 3 s. A job of 8 ranks, or a raw step of 20 s, stops as soon as before.
-- The first lossy step of a start still waits for its loudness, since its blocks get plain noise until then.
+- Since 0.6 a lossy step waits for its field's rms again, since [no forecast kept the cap](the-cap-on-a-block.md).
 
-**The gain in time on many machines was not measured.** The tests show the slack: a rank ends each of 70 lossy steps before a far one has begun it, and may run two steps ahead in the accounts.
+**The gain in time on many machines was not measured.** The tests show the slack: a rank may run two steps ahead in the accounts.
 
 ## What was not built
 

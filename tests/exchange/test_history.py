@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 import pytest
 
+from tests.checkpoint.folders import start
 from tests.faults.checker.blocks import check_blocks
 from tests.faults.checker.verdict import Verdict
 from tests.wave import solver
@@ -21,6 +22,10 @@ def record(folder: Path, monkeypatch: pytest.MonkeyPatch, **keys: object) -> lis
     monkeypatch.setenv("SBX_HISTORY_VALUES", "7")
     run_file = solver.write_run(folder, solver.small_shot(steps=STEPS, layout="slabs", **keys))
     solver.solve(run_file, folder / "out", RANKS)
+    return lines_in(folder)
+
+
+def lines_in(folder: Path) -> list[Line]:
     return [json.loads(text) | {"file": path.with_suffix(".values")}
             for path in (folder / "history").glob("*.jsonl")
             for text in path.read_text().splitlines()]
@@ -117,3 +122,36 @@ def test_a_mistyped_switch_is_refused(tmp_path: Path, monkeypatch: pytest.Monkey
     monkeypatch.setenv(name, "yes")
     run_file = solver.write_run(tmp_path, solver.small_shot(steps=STEPS, layout="slabs"))
     assert name in solver.refusal(solver.start(run_file, tmp_path / "out", [1, 1]))
+
+
+def test_blocks_keep_their_cap_as_a_standing_wave_passes_through_zero(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SBX_HISTORY", str(tmp_path / "history"))
+    monkeypatch.setenv("SBX_HISTORY_VALUES", "1")
+    start("""
+    grid, box = (32, 16, 16), ((16 * comm.rank, 0, 0), (16, 16, 16))
+    u = np.sin(np.pi / 16 * (np.indices(box[1])[0] + box[0][0])) + np.zeros(box[1])
+    v, force = 0 * u, 0 * u
+    with sbx.exit_on_error(), open_run("out", 100, compress="always") as run:
+        laplacian = run.plan_fft(float, grid, (1, 1, 1), box).plan_laplacian()
+        def advance(_):
+            laplacian.apply(u, force)
+            v[...] += 0.1 * force
+            u[...] += v
+        def energy():
+            laplacian.apply(u, force)
+            return float(np.sum(v * v / 0.1 - (u - v) * force))
+        run.protect_field("u", u, grid, box)
+        run.protect_field("v", v, grid, box)
+        run.solve(advance=advance, energy=energy)""", tmp_path)
+    blocks = defaultdict(list)
+    for line in lines_in(tmp_path):
+        if line["event"] == "sent" and line["extent"][0] == 16:
+            blocks[line["plan"], line["sequence"]].append(line)
+    shares = []
+    for lines in blocks.values():
+        squares = np.concatenate([values_of(line) for line in lines]) ** 2
+        if squares.max() > 0.1 * squares.sum():  # Or else it is a test state's noise.
+            shares.append(max(line["bound_rms"] for line in lines) / np.sqrt(squares.mean()))
+    assert len(shares) >= 100 and max(shares) <= 2.001e-4
+    assert sum(share > 1e-5 for share in shares) >= 90

@@ -53,11 +53,6 @@ class TypedCoders final : public Coders {
     return decoders_.at({piece.site.use, piece.slot})->memory_price();
   }
 
-  codec::Loudness* loudness(std::size_t use) override {
-    auto* by_use = dynamic_cast<codec::LoudnessByUse*>(codec_.get());
-    return by_use != nullptr ? &by_use->loudness(use) : nullptr;
-  }
-
   void withdraw(const Piece& piece) override { encoders_.erase({piece.site.use, piece.slot}); }
 
   void forget() override {

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "codec/coder.hpp"
-#include "codec/loudness.hpp"
 #include "sbx/plan.hpp"
 
 namespace sbx::exchange {
@@ -46,9 +45,6 @@ class Coders {
   /// Of the payload that was just encoded, and of the one just decoded.
   [[nodiscard]] virtual std::optional<int> sent_price(const Piece& piece) const = 0;
   [[nodiscard]] virtual std::optional<int> received_price(const Piece& piece) const = 0;
-
-  /// Null if the codec does not go by it.
-  virtual codec::Loudness* loudness(std::size_t use) = 0;
 
   /// The piece's last payload is not sent. Its decoder will see a gap, and start again too.
   virtual void withdraw(const Piece& piece) = 0;

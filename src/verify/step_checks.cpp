@@ -12,8 +12,6 @@
 namespace sbx::run {
 namespace {
 
-/// Neither it nor the next is a multiple of a likely period, such as a filter's.
-constexpr std::int64_t kTypicalStep = 37;
 /// A run from rest gives no scale, so its probes range from the inverse of this up to this.
 constexpr double kWideRange = 0x1p30;
 

@@ -15,6 +15,8 @@ namespace sbx::run {
 
 /// A scheme may start up in its own way for so many steps, which are then exact.
 inline constexpr std::int64_t kStartUpSteps = 4;
+/// Neither it nor the next is a multiple of a likely period, such as a filter's.
+inline constexpr std::int64_t kTypicalStep = 37;
 
 /// The highest amplitude that leaves a step room in its type's range.
 inline double loudest_probe(double precision) { return precision > 1e-10 ? 0x1p90 : 0x1p480; }

@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from tests.checkpoint.folders import PRELUDE
 from tests.support.mpirun import BUILD, PYTHON, ROOT, Command, mpirun, needs_open_mpi
 
 PRELOAD = {"LD_PRELOAD": str(BUILD / "lib/libsbx_preload.so")}
@@ -116,3 +117,23 @@ def test_a_bad_setting_is_named_once(name: str, value: str) -> None:
 def test_settings_that_reach_only_some_ranks_are_refused() -> None:
     result = mpirun(FORTRAN, env=PRELOAD, first_env={"SBX_RELATIVE_ERROR": "1e-4"}, code=64)
     assert "differ between ranks" in result.stderr
+
+
+@needs_open_mpi
+@pytest.mark.parametrize("compress", ["lossless", "always"])
+def test_node_numbers_arrive_whole_in_test_steps(tmp_path: Path, compress: str) -> None:
+    program = PRELUDE + """
+    u, lines, got = np.zeros((4, 16, 16)), np.zeros((4, 16, 16)), np.zeros((2, 2))
+    def step(n):
+        pairs = [[1024 * to + 500 + comm.rank, n < 30] for to in (0, 1)]
+        comm.Alltoall(np.array(pairs, float), got)
+        assert list(got[:, 0] - 1024 * comm.rank) == [500, 501]
+        u.flat[500:502] += got[:, 1]
+        comm.Alltoall(u, lines)
+        comm.Alltoall(np.roll(lines, 257), u)
+    with sbx.exit_on_error(), open_run("out", compress=words[0]) as run:
+        run.protect_field("u", u, (8, 16, 16), ((4 * comm.rank, 0, 0), u.shape))
+        run.solve(step, lambda: float(np.sum(u * u)), last_step=int(words[1]))
+        assert (run.statistics().error_estimate > 0) == (words[0] == "always")"""
+    for last_step in "60", "100":
+        mpirun([PYTHON, "-c", program, tmp_path, compress, last_step], (1, 1), env=PRELOAD)

@@ -5,6 +5,7 @@
 
 #include "base/checksum.hpp"
 #include "exchange/takeover/shapes.hpp"
+#include "exchange/transport/loopback.hpp"
 
 namespace sbx::exchange {
 namespace {
@@ -15,6 +16,35 @@ std::uint64_t arguments_of(const AllToAll& call) {
 
 }  // namespace
 
+void Collectives::survey(const AllToAll& call, std::size_t step) {
+  const Place place{call.comm_serial, calls_[call.comm_serial]++};
+  if (step == 0) surveyed_.push_back({place, arguments_of(call)});
+  const auto own = std::ranges::find(surveyed_, place, &Surveyed::place);
+  if (own == surveyed_.end() || call.layout == nullptr) return;
+  LocalMode sent;
+  for (Buffer values; const Block& block : call.layout->send) {
+    values.resize(volume(block.extent) * call.value_bytes);
+    copy_block(call.from, block, values.data(), dense(block), call.value_bytes);
+    note_sent(sent, 0, values, call.value_bytes);
+  }
+  own->digests.at(step) = sent.echo.digest;
+  own->is_silent = sent.echo.silent;
+}
+
+void Collectives::end_survey() {
+  enum : std::uint8_t { heard = 1, varies = 2 };
+  const auto& comm = planner_->context().comm;
+  std::vector<int> flags(comm.all_reduce<std::uint64_t>(surveyed_.size(), MPI_MAX));
+  std::ranges::transform(surveyed_, flags.begin(), [](const Surveyed& call) {
+    return (call.is_silent ? 0 : heard) | (call.digests[0] == call.digests[1] ? 0 : varies);
+  });
+  comm.start_all_reduce(std::span(flags), MPI_BOR).wait();
+  for (std::size_t n = 0; n < surveyed_.size(); ++n) {
+    if (flags[n] == heard) fixed_.emplace(surveyed_[n].place, surveyed_[n].arguments);
+  }
+  surveyed_.clear();
+}
+
 void Collectives::note(const AllToAll& call, std::span<const int> members) {
   const Context& context = planner_->context();
   const Place place{call.comm_serial, calls_[call.comm_serial]};
@@ -24,7 +54,8 @@ void Collectives::note(const AllToAll& call, std::span<const int> members) {
   balance = members[0] == context.comm.rank() ? name * (members.size() - 1) : -name;
   flags = call.value_bytes;
   if (std::ssize(members) < context.comm.size()) flags |= Ballot::part_of_run;
-  if (call.layout == nullptr || overlap(call.layout->receive)) {
+  if (call.layout == nullptr || overlap(call.layout->receive) ||
+      fixed_.contains({place, noted.arguments})) {
     flags |= Ballot::refused;
     return;
   }

@@ -1,10 +1,12 @@
 // The all-to-all calls of a step. Each becomes a plan, and goes through the pipeline.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -17,6 +19,11 @@ class Collectives {
  public:
   explicit Collectives(Planner& planner) : planner_(&planner) {}
 
+  /// Notes what a call sends in the first or the second step of `Takeover::find_fixed_calls`.
+  void survey(const AllToAll& call, std::size_t step);
+  /// Collective. After both, leaves to MPI the calls that sent the same in each, and not only
+  /// zeros.
+  void end_survey();
   /// Notes a call for `adopt`. `members` are its communicator's ranks in the run.
   void note(const AllToAll& call, std::span<const int> members);
   /// Returns whether it made the exchange, which it tries only if `wanted`. Collective over the
@@ -41,6 +48,12 @@ class Collectives {
     Layout layout{};              ///< In ranks of the run.
     Ballot ballot{};
   };
+  struct Surveyed {
+    Place place{};
+    std::uint64_t arguments = 0;
+    std::array<std::uint64_t, 2> digests{};
+    bool is_silent = true;
+  };
   struct Scripted {
     std::uint64_t arguments = 0;
     Pipeline* plan = nullptr;
@@ -51,7 +64,9 @@ class Collectives {
 
   Planner* planner_;
   std::vector<Noted> noted_;
-  std::map<std::uint64_t, std::size_t> calls_;  ///< In this step, by communicator.
+  std::vector<Surveyed> surveyed_;
+  std::set<std::pair<Place, std::uint64_t>> fixed_;  ///< With their arguments.
+  std::map<std::uint64_t, std::size_t> calls_;       ///< In this step, by communicator.
   std::map<std::uint64_t, std::size_t> scripted_calls_;
   std::map<Place, Scripted> script_;
   std::vector<std::unique_ptr<Pipeline>> plans_;

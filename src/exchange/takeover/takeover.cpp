@@ -80,6 +80,11 @@ void Takeover::abandon_step() {
 void Takeover::end_step() {
   if (!std::exchange(in_step_, false)) return;
   preload_->hand_calls_to(nullptr);
+  if (surveyed_step_) {
+    swaps_.end_step();
+    collectives_.end_step();
+    return;
+  }
   ++steps_;
   // This wait also keeps a rank that only sends from getting two steps ahead.
   reporting_.wait();
@@ -132,6 +137,14 @@ bool Takeover::sees_calls_in(const std::function<void()>& work) {
   return watch.has_seen_call && !plans_.empty();
 }
 
+void Takeover::find_fixed_calls(const std::function<void(std::size_t)>& step) {
+  has_surveyed_ = true;
+  const auto end = [](std::optional<std::size_t>* number) { number->reset(); };
+  const std::unique_ptr<std::optional<std::size_t>, decltype(end)> scope(&surveyed_step_, end);
+  for (const std::size_t number : {0, 1}) step(surveyed_step_.emplace(number));
+  collectives_.end_survey();
+}
+
 void Takeover::adopt() {
   collectives_.adopt();
   swaps_.adopt();
@@ -159,6 +172,10 @@ bool Takeover::covers(MPI_Comm comm, std::uint64_t comm_serial) {
 
 bool Takeover::all_to_all(const AllToAll& call) {
   const base::DefaultArithmetic arithmetic;
+  if (surveyed_step_) {
+    collectives_.survey(call, *surveyed_step_);
+    return false;
+  }
   if (listening_) collectives_.note(call, members_.at(call.comm_serial));
   return collectives_.take(call, wanted_);
 }

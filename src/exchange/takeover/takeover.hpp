@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "exchange/takeover/calls.hpp"
@@ -30,6 +31,10 @@ class Takeover final : public StepCalls {
   void finish();
   /// Between steps: whether `work` makes a call of the kinds that it takes. They all go to MPI.
   bool sees_calls_in(const std::function<void()>& work);
+  /// Collective, before any step. `step(0)` and `step(1)` take one step on two states, by MPI. A
+  /// call that sends the same in both may hold indices, so it gets no noise and no local copies.
+  void find_fixed_calls(const std::function<void(std::size_t)>& step);
+  [[nodiscard]] bool is_new() const { return steps_ == 0 && !has_surveyed_; }
 
   bool covers(MPI_Comm comm, std::uint64_t comm_serial) override;
   bool all_to_all(const AllToAll& call) override;
@@ -53,6 +58,8 @@ class Takeover final : public StepCalls {
   bool wanted_ = false;     ///< The script's calls are taken from MPI in this step.
   bool listening_ = false;  ///< This step's calls will be the script.
   bool warned_ = false;
+  bool has_surveyed_ = false;
+  std::optional<std::size_t> surveyed_step_;  ///< In `find_fixed_calls`.
   std::uint64_t steps_ = 0;
   std::uint64_t next_script_at_ = 0;
   int steps_amiss_ = 0;  ///< In a row, in which some of the script's calls were missing.

@@ -9,18 +9,20 @@
 | `sbx node` | Every member in the roll call, once its ranks are gone, and before an ending with 75 is proposed. The ranks only name their stores |
 | Others, with a run on all ranks | The ranks, as the run stops or asks for a second pass |
 | Others, with teams | The ranks, as they meet in `MPI_Finalize` |
-| `sbx supervise`, if the ranks have not | The supervisor, for its own host |
+| `sbx supervise`, if the ranks have not | The supervisor, for its own host. With [other hosts](bugs/supervisor-tests-one-host.md) it waits for the ranks |
 
 A doubt falls if another machine finds the run archived as far, under a later start. If the doubter's own files are all there, the same start will do: the last machine to copy sees every piece, and writes the manifest. So the nodes need only one pass over their disks.
 
 | The roster says | The machine |
 | --- | --- |
 | The archive may lack a save | Reads its own pieces there, against their checksums. That finds the damage which a drain has met and could not mend |
-| All was archived | Checks names, and its own pieces' sizes. At a stop it also reads up to 1 GiB of them. An archive with no sign of the run has been moved away |
+| All was archived | Checks names, and its own pieces' sizes. At a stop it also [reads them all](bugs/stop-reads-one-gibibyte.md). An archive with no sign of the run has been moved away |
 
 It writes in the name of the run's last start, so a later start fences it, and it deletes nothing. It needs the run's mark, in the folder or the archive, or else it would bring back what the user has removed.
 
-With no `SBX_STORE`, nothing lists the runs. To search the neighbouring folders would cost every stop, and meet other jobs. So a run that finishes unarchived leaves links to its stores beside its folder. A run that was killed and then skipped leaves none.
+With no `SBX_STORE`, nothing lists the runs. To search the neighbouring folders would cost every stop, and meet other jobs. So a run has links to its stores beside its folder until its result is archived.
+
+`survey_simulation_test.cpp` drives this test and the real protocol through seeded surveys: three shots that are finished, killed or skipped, an archive that is full, fails or is purged, and a wipe after each 75. It has no output folders and no teams.
 
 ## What failed
 

@@ -11,7 +11,7 @@ If `k` members are absent, at least `majority - k` of those present voted. One t
 
 So after four timeouts, a member counts as caught up if at most `k = min(spares, majority - 2)` are absent, and nobody present has a view, a proposal or a piece.
 To be wrong, every present disk that knew the job must have been wiped, which is at least two, and the rest be away. The output folder's mark then still refuses a start from step 0.
-That is weaker than before in one case: a new member list whose only old member is down, with no mark and no archive.
+That is weaker than before in one case: a new member list whose only old member is down, with no mark and no archive. That [happened](bugs/first-start-forgets-late-holder.md), so the four timeouts became the whole `--wait`. The first starts below are from before that.
 
 | Option | Verdict |
 | --- | --- |

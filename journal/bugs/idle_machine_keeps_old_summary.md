@@ -26,3 +26,5 @@ These ways round it were weighed, and none was built:
 | Refuse more steps while the machine with the results is away | The loss of one machine would keep a run from ever being extended. The script demands exit code 0 too |
 
 What a reader can rely on is in the file: its `steps` says which run it is of, and it is right for that run.
+
+The proof rests on one choice of design only: that a finished run leaves `summary.json` on the disk that has its results. It was gone through again for 0.6, with `sbx-wave` open to change. A name with the steps in it would break every reader, and leave the same stale file under another name.

@@ -13,7 +13,7 @@ A model that tested this (wipes) still got 0 if the restart skipped the finished
 Each rank now has a file from loading libsbx until its `exit` (`test_nor_a_kill_of_a_rank_that_opened_no_run`). A rank with no `Run` on another host than the supervisor's is still not seen.
 
 That failed `solver && python post.py`, whose workers import sbx and end by `_exit` (`pool_after_solver_fails_job`, by the model "late"). Once a rank has exited with 0, no later process of that launch now takes its number.
-A later step that loads libsbx can still speak for a rank with no `Run` that was killed (`plot_step_vouches_for_killed_rank`), since it looks like a script's retry.
+A later step could still speak for a killed rank, until [its command line was compared](plot-vouches-for-killed-rank.md).
 
 **Test.** `test_an_unseen_end_that_repeats_needs_the_users_word`. It replaces the case of `test_nor_a_kill_after_mpi_has_ended` that demanded the guess.
 

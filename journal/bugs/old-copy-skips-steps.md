@@ -54,3 +54,8 @@ Stores inside the folder were exempt from the test of `reached`, since they were
 
 **What no test can see.** A file is overwritten at its old size, the folder is copied during the run, and the file's time is then lost, as by a `cp -r` of that copy.
 Take a sound job that is killed just after a save, and after its next body has put the earlier bytes back in that file. A `cp -r` of its folder has the same bytes and the same times. The script is `copy_of_a_torn_copy`.
+
+**What the bytes can show.** That sound job is rare, and a refusal costs it only `SBX_ACCEPT_GAP=1`. So `reached` now keeps the checksums that each changed file had at the last 64 saves.
+A copy that has lost its times is refused if a file has one of the earlier ones. That mends the script, and `test_a_copy_that_took_its_files_before_the_last_save_is_refused` tests it.
+A file that was copied in a state which no save saw still passes. To refuse every file that differs would refuse a `cp -r` of any job that was killed, or that writes its result after its last save.
+Each save reads up to 16 MiB of new or grown files, and 256 MiB of overwritten ones. The time was not measured.

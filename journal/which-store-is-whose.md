@@ -122,6 +122,8 @@ would cost the whole shot, where it now costs one interval. A survey that needs 
 It is back (`OtherRuns::drop_fallbacks`), but only for a run that has called `no_results`. No later run reads an array or a frame from such a store, and its program has taken what it wanted.
 It is then as safe as any shot that ends before its first save: its one checkpoint has its copies and a majority's manifests, each piece just read whole. Later damage to all copies of a piece costs the shot's steps, if its results are lost too.
 The checker is unchanged. The campaign's surveys keep arrays, so they keep their fallbacks, and it has no survey with `no_results`. Its rule would object to one. `test_other_runs` tests that case.
+That was tried for 0.6. Both copies of one piece of a finished shot were deleted. The survey still gave 0 with all its results, and more steps were refused with 64, with nothing deleted.
+The drop stays, since a survey with no archive would otherwise fill its stores with two checkpoints a shot (`wave_shots_fill_stores`).
 
 | Other times to drop it | Why not |
 | --- | --- |

@@ -31,4 +31,4 @@ An edit of a source that is yet to come looks like any other, and so does `1 - e
 
 - On other boxes, an input with a layout of its own is held only to its ranges. One cell of a smooth model can change within them, and a local index is not compared at all.
 - One value counts against the norm of a sixteenth of all. By that formula, among 1e9 like values it must move by about 1%.
-- An input that is not declared.
+- An input that is not declared. `source_moved_and_back` has a linear step and declares none. Its edited and its unedited resume make the same calls with the same results, so only a rule that refuses both could refuse one.

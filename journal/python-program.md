@@ -19,7 +19,8 @@ What a program imports later can depend on where it has resumed, and would refus
 
 A program with no text, from standard input or a notebook, counts as edited in each start.
 
-A module that f2py builds in a temporary folder at each start holds that folder's name, so the resume is refused as rebuilt (`kernel_built_at_each_start`). To leave out compiled modules, or those in temporary folders,
-would let an edited kernel mix its sums with the old one's. The refusal stays, and a fingerprint gets past it.
+A module that comes later is listed in the store at each save, with the hash of its file. A resume reads the file that it would import, so it need not have imported it yet. Rank 0 keeps that list.
 
-**Not seen.** An edit of another installed package, or of a module that is first imported after the first run was made.
+A compiled module counts by its loaded sections. Its debugging data holds the folder that it was built in, and its notes a hash of that. The digest of whole files stays too, since stores of 0.5 have only that.
+
+**Not seen.** An edit of another installed package, or of a late module that rank 0 never imports.

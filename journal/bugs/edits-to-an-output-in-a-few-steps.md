@@ -22,7 +22,7 @@ I first meant to keep each step's norm. With a term of two arrays at a few nodes
 A model that tested this found that a nonlinear run was refused more steps with a louder source (`threshold_output_refuses_more_steps`, a regression). The probe had grown past the map's threshold.
 Another probe now counts as other boxes do. The test is `Witness.LetsAStepThatIsNotLinearBeExtendedToALouderSource`.
 
-**What is not seen.** Another weight in a single step that no other step is like, as in a Fourier sum, unless it is among the 37.
+**What is not seen.** Another weight in a single step that no other step is like, as in a Fourier sum, unless it is among the 37. [Since 0.6 most are](taper_of_a_fourier_sum_edited_unseen.md).
 
 **Test.** `Witness.ShowsAnEditToAnOutputInAnyOneStep`.
 

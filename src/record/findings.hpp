@@ -91,6 +91,7 @@ struct PatternShape {
   std::vector<std::uint32_t> arrays{};  ///< None if there is no such field.
   std::int64_t steps = 0;
   std::uint64_t layout = 0;  ///< Of the boxes that it was found on, and the probe's amplitude.
+  bool has_sums = false;     ///< Whether each step's sums are kept too. Apart, since version 14.
   friend bool operator==(const PatternShape&, const PatternShape&) = default;
   static auto fields(auto& s) { return std::tie(s.arrays, s.steps, s.layout); }
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -25,8 +26,17 @@ base::ErrorListener plan_errors(Run& run);
 
 bool has_store(Run& run);
 
+/// What an interpreter knows of its program besides a digest of its files.
+struct Modules {
+  std::uint64_t code = 0;  ///< The same digest without what differs from build to build, or 0.
+  /// Adds those that have been imported since to a list, which may be empty.
+  std::function<std::string(const std::string&)> with_late{};
+  /// Whether a file in such a list has changed.
+  std::function<bool(const std::string&)> has_edit{};
+};
+
 /// For an interpreter, whose executable is not the program: the digest of its sources. With none,
 /// the program counts as another in each process.
-void set_program(std::optional<std::uint64_t> digest);
+void set_program(std::optional<std::uint64_t> digest, Modules modules = {});
 
 }  // namespace sbx::run

@@ -21,6 +21,12 @@ constexpr std::uint64_t kNoBody = 1;
 
 std::mutex program_mutex;
 std::optional<std::uint64_t> program;
+Modules program_modules;
+
+Modules own_modules() {
+  const std::scoped_lock lock(program_mutex);
+  return program_modules;
+}
 
 std::uint64_t unknown_program() {
   std::random_device random;
@@ -48,26 +54,39 @@ std::uint64_t of_rank(const comm::Communicator& comm, std::uint64_t own) {
   return base::checksum(std::as_bytes(std::span(&own, 1)), comm.rank());
 }
 
+/// Machines may have builds of their own. How many ranks have each does not matter.
+std::uint64_t of_builds(const comm::Communicator& comm, std::uint64_t own) {
+  std::array builds{own, ~own};
+  comm.start_all_reduce(std::span<std::uint64_t>(builds), MPI_BOR).wait();
+  builds[1] = ~builds[1];
+  return base::checksum(std::as_bytes(std::span(builds)));
+}
+
 }  // namespace
 
-void set_program(std::optional<std::uint64_t> digest) {
+void set_program(std::optional<std::uint64_t> digest, Modules modules) {
   const std::scoped_lock lock(program_mutex);
+  program_modules = std::move(modules);
   program = digest ? *digest : unknown_program();
 }
 
 Provenance take_provenance(const comm::Communicator& comm, bool has_body, std::uint64_t boxes,
                            std::vector<InputDigest> inputs) {
   if (!has_body) return {.program = kNoBody};
-  // Machines may have builds of their own. How many ranks have each does not matter.
-  const std::uint64_t own = own_program();
-  std::array builds{own, ~own};
   std::vector digests{of_rank(comm, boxes)};
   for (const InputDigest& input : inputs) digests.push_back(of_rank(comm, input.digest));
-  comm.start_all_reduce(std::span<std::uint64_t>(builds), MPI_BOR).wait();
   comm.start_all_reduce(std::span(digests), MPI_BXOR).wait();
-  builds[1] = ~builds[1];
   for (std::size_t i = 0; i < inputs.size(); ++i) inputs[i].digest = digests[i + 1];
-  return {base::checksum(std::as_bytes(std::span(builds))), digests[0], std::move(inputs)};
+  const std::uint64_t code = own_modules().code;
+  return {of_builds(comm, own_program()), digests[0], std::move(inputs),
+          comm.all(code != 0) ? of_builds(comm, code) : 0};
+}
+
+void note_late_modules(const comm::Communicator& comm, Provenance& provenance) {
+  if (!has_sums(provenance)) return;
+  const auto with_late = own_modules().with_late;
+  std::string& list = provenance.late_modules;
+  list = comm.broadcast(comm.rank() == 0 && with_late ? with_late(list) : "", 0);
 }
 
 bool has_sums(const Provenance& provenance) { return provenance.program > kNoBody; }
@@ -87,8 +106,13 @@ std::string why_other_inputs(const Provenance& then, const Provenance& now) {
   return "";
 }
 
-std::string why_other_program(const Provenance& then, const Provenance& now) {
-  if (then.program == 0 || now.program == 0 || then.program == now.program) return "";
+std::string why_other_program(const comm::Communicator& comm, const Provenance& then,
+                              const Provenance& now) {
+  if (then.program == 0 || now.program == 0) return "";
+  const auto has_edit = own_modules().has_edit;
+  if ((then.program == now.program || (then.code != 0 && then.code == now.code)) &&
+      !comm.any(comm.rank() == 0 && has_edit && has_edit(then.late_modules)))
+    return "";
   return "the program has been edited or rebuilt since the store was written, or has no file, or "
          "has imported other Python modules of its own than it did then. sbx cannot test what it "
          "sums between the steps. If that is the same, give the problem a checkpoint fingerprint, "

@@ -15,12 +15,16 @@ namespace sbx::run {
 Provenance take_provenance(const comm::Communicator& comm, bool has_body, std::uint64_t boxes,
                            std::vector<InputDigest> inputs);
 
+/// Adds those that an interpreter has imported since its first run was made. Collective.
+void note_late_modules(const comm::Communicator& comm, Provenance& provenance);
+
 /// Whether the run has a body, and `Bytes` or images that it may sum into.
 bool has_sums(const Provenance& provenance);
 
 /// The refusal of sums that were made with other inputs, or nothing.
 std::string why_other_inputs(const Provenance& then, const Provenance& now);
-/// The same for those of another program.
-std::string why_other_program(const Provenance& then, const Provenance& now);
+/// The same for those of another program. Collective.
+std::string why_other_program(const comm::Communicator& comm, const Provenance& then,
+                              const Provenance& now);
 
 }  // namespace sbx::run

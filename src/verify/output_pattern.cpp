@@ -17,6 +17,7 @@ namespace sbx::run {
 namespace {
 
 constexpr const char* kField = "sbx.identity.outputs";
+constexpr const char* kSumsField = "sbx.identity.output_sums";
 
 /// What a step has left in an array. From `first_kind` on, steps with one code left the same bits.
 enum Code : std::uint8_t { nothing, faint, something, first_kind };
@@ -95,6 +96,48 @@ std::size_t first_contradiction(std::span<const std::uint8_t> then,
   return then.size();
 }
 
+double norm_of(const Projection& step) { return std::sqrt(step.squares); }
+
+const Projection& loudest_of(std::span<const Projection> steps) {
+  return *std::ranges::max_element(steps, {}, &Projection::squares);
+}
+
+/// Whether each step has left a multiple of the same values.
+bool are_multiples(std::span<const Projection> steps) {
+  const Projection& loudest = loudest_of(steps);
+  return std::ranges::all_of(steps, [&](const Projection& step) {
+    return std::abs(std::abs(step.sum) * norm_of(loudest) -
+                    std::abs(loudest.sum) * norm_of(step)) <= kFloatShare * loudest.squares;
+  });
+}
+
+/// The first step that has another weight than it had, or their number. The sums depend on the
+/// local copies, so either those are shown to be the same, or they only scale all steps alike.
+std::size_t first_other_weight(std::span<const Projection> then, std::span<const Projection> now,
+                               bool has_moved, bool has_many) {
+  const auto is_finite = [](const Projection& step) { return std::isfinite(step.squares); };
+  if (then.empty() || !std::ranges::all_of(then, is_finite) || !std::ranges::all_of(now, is_finite))
+    return then.size();
+  const double most = norm_of(loudest_of(then));
+  const double present_most = norm_of(loudest_of(now));
+  bool has_same_copies = false;
+  for (std::size_t n = 0; n < then.size() && !has_moved; ++n) {
+    const double apart =
+        std::abs(then[n].sum - now[n].sum) + std::abs(norm_of(then[n]) - norm_of(now[n]));
+    has_same_copies |= apart < kFloatShare * norm_of(then[n]);
+  }
+  if (!has_same_copies &&
+      !(has_many && present_most > 0 && are_multiples(then) && are_multiples(now)))
+    return then.size();
+  const double factor = has_same_copies ? 1 : most / present_most;
+  for (std::size_t n = 0; n < then.size(); ++n) {
+    if (differ(norm_of(then[n]), factor * norm_of(now[n]), kHarmless * most) ||
+        (has_same_copies && differ(then[n].sum, now[n].sum, 10 * kHarmless * most)))
+      return n;
+  }
+  return then.size();
+}
+
 }  // namespace
 
 // A linear step bears a probe that drowns its sources. In any other, a threshold may be passed on
@@ -106,7 +149,7 @@ OutputPattern::OutputPattern(const LocalSteps& steps, const Identity& identity,
   is_linear_ = identity.source_step.has_value();
   const auto layout = subject.comm->all_reduce(trial.state().layout(), MPI_BXOR);
   shape_ = {std::move(outputs), subject.last_step,
-            base::checksum(std::as_bytes(std::span(&amplitude, 1)), layout)};
+            base::checksum(std::as_bytes(std::span(&amplitude, 1)), layout), true};
   std::vector<double> others = identity.sizes;
   std::vector<double> own(others.size());
   for (const auto array : shape_.arrays) std::swap(own[array], others[array]);
@@ -122,10 +165,14 @@ OutputPattern::OutputPattern(const LocalSteps& steps, const Identity& identity,
       std::ranges::copy(encode(rows[i], fills_outputs && is_linear_ ? nodes : 0),
                         std::back_inserter(codes_));
       std::ranges::transform(rows[i], std::back_inserter(projections_), &Swept::projection);
+      has_many_.push_back(std::ranges::all_of(rows[i], [](const Swept& step) {
+        return step.order == 0 || step.order >= kLeastValues;
+      }));
     }
   }
   // The ranks' totals may differ in their last digits.
   subject.comm->broadcast(codes_, 0);
+  subject.comm->broadcast(projections_, 0);
 }
 
 OutputPattern::OutputPattern(const Subject& subject, PatternShape shape)
@@ -136,6 +183,18 @@ OutputPattern::OutputPattern(const Subject& subject, PatternShape shape)
   subject.checkpointer->recall(kept_row(kField, values, 0, total));
   codes_.assign(values.begin(), values.end());
   subject.comm->broadcast(codes_, 0);
+  if (!shape_.has_sums) return;
+  values.resize(2 * values.size());
+  subject.checkpointer->recall(kept_row(kSumsField, values, 0, 2 * total));
+  for (std::size_t i = 0; i < values.size(); i += 2)
+    projections_.push_back({values[i], values[i + 1]});
+  subject.comm->broadcast(projections_, 0);
+}
+
+bool OutputPattern::is_kept_as(const OutputPattern& stored) const {
+  return shape_ == stored.shape_ && codes_ == stored.codes_ &&
+         std::ranges::equal(std::as_bytes(std::span(projections_)),
+                            std::as_bytes(std::span(stored.projections_)));
 }
 
 PatternShape OutputPattern::keep(const Subject& subject) const {
@@ -143,6 +202,11 @@ PatternShape OutputPattern::keep(const Subject& subject) const {
   std::vector<double> values;
   if (subject.comm->rank() == 0) values.assign(codes_.begin(), codes_.end());
   subject.checkpointer->keep(kept_row(kField, values, 0, std::ssize(codes_)));
+  values.clear();
+  for (const auto& [sum, squares] : projections_) {
+    if (subject.comm->rank() == 0) values.insert(values.end(), {sum, squares});
+  }
+  subject.checkpointer->keep(kept_row(kSumsField, values, 0, 2 * std::ssize(codes_)));
   return shape_;
 }
 
@@ -164,12 +228,17 @@ std::string OutputPattern::departure(const OutputPattern& stored, const Subject&
     // On some boxes, local copies may put only zeros where the step reads what it records.
     if (has_moved && (is_blank(stored.row(stored.codes_, number)) || is_blank(row(codes_, number))))
       continue;
-    const auto own = first_contradiction(stored.row(stored.codes_, number).first(steps),
-                                         row(codes_, number), row(projections_, number));
+    auto own = first_contradiction(stored.row(stored.codes_, number).first(steps),
+                                   row(codes_, number), row(projections_, number));
+    if (stored.shape_.has_sums) {
+      own = first_other_weight(stored.row(stored.projections_, number).first(own),
+                               row(projections_, number).first(own), has_moved, has_many_[number]);
+    }
     const auto n = subject.comm->all_reduce<std::uint64_t>(own, MPI_MIN);
     if (n == steps) continue;
     return fmt::format(
-        "its step {} treated {} otherwise, as with another window, other snapshots or another "
+        "its step {} treated {} otherwise, as with another window or weight, other snapshots or "
+        "another "
         "step that clears a sum",
         n, (*subject.state)[shape_.arrays[number % shape_.arrays.size()]].item);
   }

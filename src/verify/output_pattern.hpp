@@ -1,6 +1,7 @@
 // In which steps a `step(n)` writes to its outputs, such as an image, and in which it clears them.
 // Real exchanges would cost as much as the run, and local copies give values that depend on the
 // ranks. But on any ranks a step leaves an array at rest or not, and is the same as another or not.
+// Its weight shows too, if every step adds a multiple of the same values.
 // See journal/bugs/edits-to-an-output-in-a-few-steps.md.
 #pragma once
 
@@ -34,9 +35,7 @@ class OutputPattern {
   /// Collective. What differs in the steps that were taken, or nothing.
   [[nodiscard]] std::string departure(const OutputPattern& stored, const Subject& subject,
                                       std::int64_t steps_done) const;
-  [[nodiscard]] bool is_kept_as(const OutputPattern& stored) const {
-    return shape_ == stored.shape_ && codes_ == stored.codes_;
-  }
+  [[nodiscard]] bool is_kept_as(const OutputPattern& stored) const;
   /// Collective.
   [[nodiscard]] PatternShape keep(const Subject& subject) const;
 
@@ -51,7 +50,9 @@ class OutputPattern {
   bool is_linear_ = false;
   /// A row for what the steps add to each output, and then one for what they leave of each.
   std::vector<std::uint8_t> codes_;
-  std::vector<Projection> projections_;  ///< In the same order. The store has none.
+  /// For each row, whether its steps leave so many values that they are not alike by chance.
+  std::vector<bool> has_many_;
+  std::vector<Projection> projections_;  ///< In the same order. A store of 0.5 has none.
 };
 
 }  // namespace sbx::run

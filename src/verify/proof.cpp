@@ -4,12 +4,61 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 
 #include "base/environment.hpp"
 #include "record/provenance.hpp"
 #include "verify/checks.hpp"
+#include "verify/local_steps.hpp"
 
 namespace sbx::run {
+namespace {
+
+// A linear step rounds alike at sizes that are powers of two apart. A quiet array may underflow, so
+// each is held to the loudest.
+bool bends(Trial& trial, const Identity& identity, const LocalSteps::Step& step) {
+  const auto answer = [&](double factor) {
+    trial.load_real_state();
+    trial.state().scale(factor);
+    step();
+    return trial.state().sketch();
+  };
+  const auto& roles = identity.recipe.value().outputs;
+  const Sketch source = answer(0);
+  const Sketch own = answer(1) - source;
+  return std::ranges::any_of(std::array{0x1p8, 0x1p20}, [&](double rise) {
+    const Sketch bend = own - 1 / rise * (answer(rise) - source);
+    double size = 0;
+    double misfit = 0;
+    for (std::size_t array = 0; array < bend.arrays(); ++array) {
+      if (roles[array] != 0 || identity.sizes[array] == 0) continue;
+      size = std::fmax(size, bend.size(array) / identity.sizes[array]);
+      misfit = std::fmax(misfit, bend.norm(array) / identity.sizes[array]);
+    }
+    const Subject& subject = trial.subject();
+    return subject.comm->any(misfit > round_off_share(subject.precision) *
+                                          std::max(size, identity.amplitude));
+  });
+}
+
+}  // namespace
+
+// Local steps alone prove nothing, since an iteration need not converge on copies.
+bool Checks::bends_restored_state(const Identity& identity) {
+  const auto& recipe = identity.recipe;
+  if (!recipe || !recipe->linear || recipe->step >= subject_.last_step) return false;
+  bool is_bent = false;
+  with_trial_aside([&](Trial& trial) {
+    const Findings findings;
+    LocalSteps local(trial, identity, findings);
+    local.limit_local_exchanges(local.most_exchanges() + identity.local.exchanges);
+    const auto step = [&] { trial.step(recipe->step); };
+    is_bent =
+        bends(trial, identity, [&] { local.locally(0, step); }) && bends(trial, identity, step);
+  });
+  return is_bent;
+}
 
 // A store from before 0.6 has digests only if its run has sums.
 std::string Checks::compare_inputs(const CheckRecord& stored, std::int64_t steps_done) {
@@ -47,7 +96,8 @@ void Checks::require_proof(bool was_linear) {
     if ((kind > InputChange::kPossible || !probes_suffice) && !is_vouched_for())
       cannot_compare(what);
   }
-  if (!is_linear && lacks_declaration() && !is_vouched_for()) {
+  if (lacks_declaration() && !is_vouched_for() &&
+      (!is_linear || bends_restored_state(record_.identity))) {
     throw checkpoint::ForeignStore(fmt::format(
         "the store holds step {}, and sbx cannot tell whether it is this problem's, since its step "
         "is not linear. If it is, {}. Nothing is lost. If not, give it a folder of its own",

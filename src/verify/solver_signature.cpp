@@ -458,6 +458,11 @@ SolverSignature::SolverSignature(const Subject& subject, Recipe recipe, std::vec
   for (Marks* marks : {&start_, &answers_, &receivers_}) marks->recall(*subject.checkpointer);
 }
 
+bool SolverSignature::is_finite(const Subject& subject) {
+  return subject.comm->all(
+      std::ranges::all_of(answers_.numbers(), [](double number) { return std::isfinite(number); }));
+}
+
 Recipe SolverSignature::keep(checkpoint::Checkpointer& checkpointer) {
   for (Marks* marks : {&start_, &answers_, &receivers_}) marks->keep(checkpointer);
   recipe_.is_kept = true;

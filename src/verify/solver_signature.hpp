@@ -39,6 +39,9 @@ class SolverSignature {
   [[nodiscard]] std::uint64_t step_key() const;
   [[nodiscard]] std::uint64_t receiver_bits() const { return recipe_.receiver_bits; }
 
+  /// Whether all marks of the step are. Collective.
+  [[nodiscard]] bool is_finite(const Subject& subject);
+
  private:
   void take_certified_marks(Trial& trial);
   std::string compare_answers(Trial& trial, bool with_receivers, const RouteBits& known);

@@ -245,6 +245,36 @@ void StepChecks::require_same_source() {
   require_replay(source_ - trial_->repeat_source(identity_->typical_step));
 }
 
+// An array with no energy has the least size. So a source that reaches one, as a force does a
+// memory of Q, lifts the lowest rung far over the run's own values. A store's linear step stays so.
+std::optional<double> StepChecks::rung_under(double lowest) const {
+  if (identity_->source_step || !findings_->driven) return {};
+  double amplitude = 1 / kWideRange;
+  for (std::size_t array = 0; array < source_.arrays(); ++array) {
+    if (findings_->shares[array] > 0)
+      amplitude = std::fmax(amplitude, source_.norm(array) / std::sqrt(3 * probe_squares(array)));
+  }
+  if (std::ranges::max(findings_->shares) == 0 || !(16 * amplitude < lowest)) return {};
+  return power_of_two_above(amplitude);
+}
+
+bool StepChecks::bends_under(double lowest, const Sketch& answer) {
+  const auto rung = rung_under(lowest);
+  if (!rung) return false;
+  Sketch bend;
+  trial_->stage(
+      "lower rung",
+      [&] {
+        bend = answer -
+               trial_->response(source_, identity_->typical_step, identity_->sizes, *rung, {1});
+      },
+      bend);
+  for (std::size_t array = 0; array < bend.arrays(); ++array) {
+    if (findings_->shares[array] > 0 && bend.misfit(array) > 1e-3) return true;
+  }
+  return false;
+}
+
 // Two relations cover four sizes and a sum. The sizes rise, so that a solver that is not linear is
 // spared the largest.
 bool StepChecks::climb_ladder(bool sources_are_known) {
@@ -262,9 +292,10 @@ bool StepChecks::climb_ladder(bool sources_are_known) {
   const Ladder::Rungs rungs{least, -between(0.5, 0x1p7), between(0.75, 0x1p14), most};
   Ladder ladder(*trial_, *identity_, *findings_, source_, rungs);
   ladder.seek_certificate(lowest);
+  const bool is_bent = bends_under(least, lowest);
   const auto holds = [&] {
     top_rung_ = -rungs.first;
-    if (!is_round_off(ladder.first() - lowest)) return false;
+    if (is_bent || !is_round_off(ladder.first() - lowest)) return false;
     top_rung_ = most;
     const double round_off = energy_of(ladder.residual()) / 4;  // Two probes, and their sum.
     note_round_off(round_off);

@@ -70,6 +70,9 @@ class StepChecks {
   void fail(std::string why);
 
  private:
+  [[nodiscard]] std::optional<double> rung_under(double lowest) const;
+  /// Whether there is such a rung, and the step's answer there is not that on the `lowest`.
+  bool bends_under(double lowest, const Sketch& answer);
   void load_start();
   /// While the arrays hold the typical step's answer to a probe.
   void open_passed_stages();

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.mpirun import PYTHON, ROOT, Command, needs_open_mpi, run
+from tests.support.mpirun import CACHE, PYTHON, ROOT, Command, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 
@@ -56,3 +56,38 @@ def test_a_program_with_no_file_needs_a_fingerprint(tmp_path: Path) -> None:
     command: Command = ["sh", "-c", f'"$0" - "$1" sum input < {client}', PYTHON, tmp_path / "out"]
     run(command)
     assert "has no file" in run(command, 64).stderr
+
+
+SUMS = """
+import sys, numpy as np, sbx
+from mpi4py import MPI
+u, total = np.ones((2, 1, 1, 4))
+BEFORE
+with sbx.exit_on_error(), sbx.Run(MPI.COMM_WORLD, steps=20, checkpoint_folder="out",
+                                  checkpoint_copies=1) as run:
+    run.protect_field("u", u, u.shape, ((0, 0, 0), u.shape))
+    run.protect_image("total", total, u.shape, ((0, 0, 0), u.shape))
+    run.solve(advance=lambda _: np.negative(u, out=u), energy=lambda: float(np.sum(u * u)),
+              after_step=lambda n: n == 3 and __import__("imaging"), last_step=int(sys.argv[1]))
+"""
+
+
+def test_an_edit_is_seen_in_a_module_that_only_a_stored_step_imported(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    Path("main.py").write_text(SUMS.replace("BEFORE", ""))
+    for text, steps, code in ("", 5, 0), ("", 10, 0), ("factor = 2", 15, 64), ("", 15, 0):
+        Path("imaging.py").write_text(text)
+        run([PYTHON, "-B", "main.py", str(steps)], code)
+
+
+def test_a_module_that_is_built_again_counts_by_its_code(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    load = "sys.modules['imaging'] = module = type(sys)('imaging'); module.__file__ = 'kernel.so'"
+    Path("main.py").write_text(SUMS.replace("BEFORE", load))
+    for factor, steps, code in (2, 5, 0), (2, 10, 0), (3, 15, 64):
+        source = Path(f"kernel{steps}.c")
+        source.write_text(f"int term(int x) {{ return {factor} * x; }}")
+        run([CACHE["CMAKE_C_COMPILER"], "-g", "-shared", "-fPIC", source, "-o", "kernel.so"])
+        run([PYTHON, "-B", "main.py", str(steps)], code)

@@ -3,18 +3,30 @@
 See journal/python-program.md."""
 
 import hashlib
+import json
 import os
+import struct
 import sys
 import sysconfig
 import threading
 from pathlib import Path
 from types import FrameType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 Globals = dict[str, Any]
 
+
+class Hashes(NamedTuple):
+    file: bytes
+    code: bytes
+
+
 # A file may be edited while the job runs, so each is read as early as can be, and once.
-hashes: dict[str, bytes | None] = {}
+hashes: dict[str, Hashes | None] = {}
+# The modules that have been looked at. Of those that came after the first run, the program's own
+# have their file, its path under `sys.path`, and the hash of its code.
+seen: set[str] = set()
+late: dict[str, tuple[str, str, str]] = {}
 STANDARD_LIBRARY = {os.path.dirname(os.__file__), sysconfig.get_path("stdlib"),
                     sysconfig.get_path("platstdlib")}
 
@@ -31,15 +43,31 @@ def has_file(module: Globals) -> bool:
     return isinstance(module.get("__file__"), str) and module["__file__"] != "<stdin>"
 
 
-def hash_of(module: Globals) -> bytes | None:
+def code_in(data: bytes) -> bytes:
+    """A shared library's loaded sections. Its notes and debugging data differ with each build."""
+    if not data.startswith(b"\x7fELF\x02\x01"):
+        return data
+    note, no_bits, allocated = 7, 8, 2
+    try:
+        first, size, count = struct.unpack_from("<Q10xHH", data, 40)
+        sections = [struct.unpack_from("<4xIQ8xQQ", data, first + i * size) for i in range(count)]
+    except struct.error:
+        return data
+    return b"".join(data[start:start + length] for kind, flags, start, length in sections
+                    if flags & allocated and kind not in (note, no_bits)) or data
+
+
+def hash_of(module: Globals, of_code: bool = False) -> bytes | None:
     file = module["__file__"]
     if file not in hashes:
         read = getattr(module.get("__loader__"), "get_data", lambda path: Path(path).read_bytes())
         try:
-            hashes[file] = hashlib.sha256(read(file)).digest()
+            data = read(file)
+            hashes[file] = Hashes(*(hashlib.sha256(one).digest() for one in (data, code_in(data))))
         except OSError:
             hashes[file] = None
-    return hashes[file]
+    found = hashes[file]
+    return None if found is None else found.code if of_code else found.file
 
 
 def command() -> bytes | None:
@@ -67,8 +95,8 @@ def is_installed(file: str) -> bool:
             or any(map(path.is_relative_to, STANDARD_LIBRARY)))
 
 
-def read(caller: Globals | None = None) -> list[bytes | None]:
-    """Of the main script, and each imported module that is not another's installed package."""
+def own_modules(names: set[str], caller: Globals | None = None) -> list[Globals]:
+    """Those that are not another's installed package, and not the main script."""
     main = main_globals()
     files = [main["__file__"], os.path.realpath(main["__file__"])] if has_file(main) else ["-c"]
     roots = {root_of(file, main.get("__package__")) for file in files}
@@ -80,16 +108,50 @@ def read(caller: Globals | None = None) -> list[bytes | None]:
         return (is_callers or root_of(module["__file__"], module.get("__package__")) in roots
                 or (not is_installed(module["__file__"]) and hash_of(module) is not None))
 
-    modules = [vars(module) for _, module in sorted(sys.modules.copy().items())
-               if type(module) is ModuleType]
-    return [hash_of(main) if has_file(main) else command(), *map(hash_of, filter(is_own, modules))]
+    modules = map(sys.modules.get, sorted(names))
+    return [vars(each) for each in modules if type(each) is ModuleType and is_own(vars(each))]
 
 
-def digest(caller: Globals) -> int | None:
+def read(caller: Globals | None = None, of_code: bool = False) -> list[bytes | None]:
+    """Of the main script, and its own modules so far."""
+    main, names = main_globals(), set(sys.modules.copy())
+    seen.update(names)
+    return [hash_of(main, of_code) if has_file(main) else command(),
+            *(hash_of(module, of_code) for module in own_modules(names, caller))]
+
+
+def digest(caller: Globals, of_code: bool) -> int | None:
     """`caller` makes the process's first run. None if the program has no text, as in a notebook."""
     whole = hashlib.sha256()
-    for part in read(caller):
+    for part in read(caller, of_code):
         if part is None:
             return None
         whole.update(part)
     return int.from_bytes(whole.digest()[:8], "little")
+
+
+def present(listed: str) -> dict[str, tuple[str, str, str]]:
+    """The late modules, with the listed ones as they would be imported now."""
+    names = set(sys.modules.copy()) - seen
+    for module in own_modules(names):
+        if code := hash_of(module, True):
+            file = os.path.abspath(module["__file__"])
+            path = os.path.relpath(file, root_of(file, module.get("__package__")))
+            late[str(module.get("__name__"))] = file, path, code.hex()
+    seen.update(names)
+    modules: dict[str, tuple[str, str, str]] = json.loads(listed or "{}")
+    for name, (old_file, path, _) in modules.items():
+        files = [*(os.path.abspath(os.path.join(root, path)) for root in sys.path), old_file]
+        file = next(filter(os.path.isfile, files), "")
+        if file and (code := hash_of({"__file__": file}, True)):
+            modules[name] = file, path, code.hex()
+    return modules | late
+
+
+def with_late(listed: str) -> str:
+    return json.dumps(present(listed))
+
+
+def has_edit(listed: str) -> bool:
+    now = present(listed)
+    return any(now[name][2] != old[2] for name, old in json.loads(listed or "{}").items())

@@ -38,10 +38,13 @@ struct InputForm {
 /// One of the arrays or numbers that an input consists of.
 struct InputColumn {
   std::uint8_t place = 0;
-  std::uint8_t numbers = 0;        ///< A `Numbers`.
-  std::uint64_t sizes = 0;         ///< A digest of its size on each rank.
+  std::uint8_t numbers = 0;  ///< A `Numbers`.
+  std::uint64_t sizes = 0;   ///< A digest of its size on each rank.
+  /// A digest of which bytes occur, if it is a text or a list that all ranks share, or a map of the
+  /// grid. It is 0 for any other, which may hold local indices, and for real numbers.
+  std::uint64_t alphabet = 0;
   std::vector<InputForm> forms{};  ///< All that fit.
-  static auto fields(auto& s) { return std::tie(s.place, s.numbers, s.sizes, s.forms); }
+  static auto fields(auto& s) { return std::tie(s.place, s.numbers, s.sizes, s.alphabet, s.forms); }
 };
 
 /// The lowest and the highest of some values.

@@ -59,6 +59,13 @@ class Columns {
 bool is_untyped(const InputColumn& column) { return Numbers{column.numbers} == Numbers::unknown; }
 bool is_real(const InputColumn& column) { return Numbers{column.numbers} >= Numbers::float32; }
 
+std::uint64_t alphabet_of(const comm::Communicator& comm, std::span<const std::byte> bytes) {
+  std::array<int, 256> occurs{1};  // Zeros may be padding.
+  for (const std::byte one : bytes) occurs.at(std::to_integer<std::size_t>(one)) = 1;
+  comm.start_all_reduce(std::span<int>(occurs), MPI_MAX).wait();
+  return base::checksum(std::as_bytes(std::span(occurs)));
+}
+
 InputSummary summarise(const comm::Communicator& comm, const std::string& name,
                        std::span<const InputPart> parts, const Part* array) {
   Columns columns(parts);
@@ -69,6 +76,11 @@ InputSummary summarise(const comm::Communicator& comm, const std::string& name,
     column.sizes =
         comm.all_reduce(base::checksum(std::as_bytes(std::span(&size, 1)), comm.rank()), MPI_BXOR);
     column.forms = take_forms(comm, values, array);
+    const bool is_shared =
+        std::ranges::count(column.forms, InputForm::kCopies, &InputForm::order) > 0;
+    const bool is_map = array != nullptr && column.forms.front().bytes >= volume(array->grid);
+    if (!is_real(column) && (is_shared || is_map))
+      column.alphabet = alphabet_of(comm, values.bytes);
   }
   if (std::ranges::any_of(summary.columns, is_untyped))
     summary.ranges.push_back(take_ranges(comm, parts, Numbers::float64));
@@ -190,12 +202,14 @@ struct Comparer {
                                              const InputColumn& column) const {
     if (old == nullptr) return {};
     std::optional<Kind> worst;
+    std::optional<bool> has_same_norm;
     for (const InputForm& before : old->forms) {
       for (const InputForm& after : column.forms) {
         const auto [surer, order] = std::minmax(before.order, after.order);
         if (surer == InputForm::kByRank || before.bytes != after.bytes) continue;
         Kind change = change_of(before, after, column);
         if (change == kNone) return kNone;
+        has_same_norm = has_same_norm.value_or(false) || have_one_norm(before, after);
         if (order == InputForm::kMaybe) continue;
         // Whole numbers may be a box's sizes or indices. Reals may lie in an order of their own.
         if (!is_real(column)) change = std::min(change, kLikely);
@@ -204,7 +218,13 @@ struct Comparer {
         worst = std::max(worst.value_or(kNone), change);
       }
     }
-    return worst;
+    if (worst) return worst;
+    if (old->alphabet != 0 && column.alphabet != 0 && old->alphabet != column.alphabet) {
+      const bool is_shared = form_of(old, InputForm::kCopies) != nullptr &&
+                             form_of(&column, InputForm::kCopies) != nullptr;
+      return is_shared && !is_untyped(column) ? kLikely : kPossible;
+    }
+    return has_same_norm.value_or(true) ? std::nullopt : std::optional(kPossible);
   }
 
   [[nodiscard]] bool has_same_ranges() const {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <utility>
 
 #include "base/environment.hpp"
 #include "record/provenance.hpp"
@@ -64,12 +65,14 @@ bool Checks::bends_restored_state(const Identity& identity) {
 std::string Checks::compare_inputs(const CheckRecord& stored, std::int64_t steps_done) {
   const auto& then = stored.program.inputs;
   if (!then) return why_other_inputs(stored.program.provenance, subject_.provenance);
-  if (subject_.comm->any(base::environment_text("SBX_ACCEPT_CHANGED_INPUTS") == "1")) return "";
   input_change_ = subject_.inputs->change_since(*then, steps_done);
+  has_new_inputs_ = !then->is_declared && subject_.inputs->summaries().is_declared;
+  if (subject_.comm->any(base::environment_text("SBX_ACCEPT_CHANGED_INPUTS") == "1"))
+    has_new_inputs_ |= std::exchange(input_change_, {}).kind != InputChange::kNone;
   if (input_change_.kind != InputChange::kCertain) return "";
   return fmt::format(
       "the store holds another problem: {}. Give this run a new folder. But if that changes none "
-      "of the {} stored steps, as with a source that is yet to come, set "
+      "of the {} stored steps, as with a source that is yet to come or the size of a box, set "
       "SBX_ACCEPT_CHANGED_INPUTS=1 for one start. An input must hold no pointer or unset padding",
       input_change_.what, steps_done);
 }
@@ -81,6 +84,7 @@ bool Checks::is_vouched_for() const {
 
 // A store that began before 0.6 stays without them until the program declares some.
 void Checks::adopt_inputs() {
+  if (has_new_inputs_) subject_.checkpointer->note_change();  // A finished run saves nothing else.
   auto& inputs = record_.program.inputs;
   if (inputs || subject_.inputs->summaries().is_declared) inputs = subject_.inputs->summaries();
 }

@@ -101,6 +101,14 @@ def check_small_edits() -> None:
         expect(start(f"edit{number}", (2, 1), lambda: old), "", old)
         expect(start(f"edit{number}", (2, 1), lambda: new), "the input model", new)
         expect(start(f"edit{number}", (3, 1), lambda: old), "", old)
+    pair = np.stack([MODEL, MODEL], -1)
+    others: list[Callable[[int], object]] = [
+        lambda ranks: "smooth" if ranks == 2 else "rough",
+        lambda ranks: cut(ranks * (MODEL > 0.8), (ranks, 1), 1),
+        lambda ranks: cut(np.maximum(pair, np.roll(pair, ranks - 2, 1)), (ranks, 1))]
+    for number, other in enumerate(others):
+        expect(start(f"other{number}", (2, 1), lambda: other(2)), "", number)
+        expect(start(f"other{number}", (3, 1), lambda: other(3)), "the input model", number)
     expect(start("moved", (2, 1), lambda: cut(MODEL, (2, 1))), "", "first")
     expect(start("moved", (2, 2), lambda: cut(np.roll(MODEL, 1, 0), (2, 2))), "model", "moved")
 
@@ -114,7 +122,7 @@ def check_tables() -> None:
     expect(start("named", (2, 1), lambda: 1.0, fingerprint="shot"), "", "first")
     expect(start("named", (3, 1), lambda: 2.0, fingerprint="shot"), "CHANGED_INPUTS", "stale")
     os.environ["SBX_ACCEPT_CHANGED_INPUTS"] = "1"
-    expect(start("named", (2, 1), lambda: 2.0, 9, fingerprint="shot"), "", "accepted")
+    expect(start("named", (2, 1), lambda: 2.0, fingerprint="shot"), "", "accepted")
     del os.environ["SBX_ACCEPT_CHANGED_INPUTS"]
     expect(start("named", (2, 1), lambda: 2.0, 10, fingerprint="shot"), "", "adopted")
 

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "codec/field/field_codec.hpp"
+#include "verify/local_steps.hpp"
 
 namespace sbx::run {
 namespace {
@@ -21,6 +22,32 @@ double shrinkage(double before, double now) {
   return before == 0 ? 0 : std::fmin(std::abs(before / now), DBL_MAX);
 }
 
+/// The most that step `n` leaves of an `error` in any of the field's values.
+double share_left_by(const LocalSteps& local, const std::string& name, std::int64_t n,
+                     double error) {
+  Trial& trial = local.trial();
+  const auto step_with = [&](double added) {
+    trial.load_real_state();
+    with_field(trial.state(), name, [=]<class T>(std::span<T> values, const Part& /*part*/) {
+      for (T& value : values) value += static_cast<T>(added);
+    });
+    local.locally(0, [&] { trial.step(n); });
+  };
+  double most = 0;
+  step_with(0);
+  with_field(trial.state(), name, [&]<class T>(std::span<T> result, const Part& /*part*/) {
+    const std::vector<T> plain(result.begin(), result.end());
+    // What a local step adds may be far larger than the field, and must not drown the error.
+    for (const double value : plain) error = std::max(error, std::abs(value));
+    step_with(error);
+    with_field(trial.state(), name, [&](auto values, const Part& /*part*/) {
+      for (std::size_t i = 0; i < values.size(); ++i)
+        most = std::max(most, std::fmin(std::abs(values[i] - plain[i]) / error, 1.0));
+    });
+  });
+  return trial.subject().comm->all_reduce(most, MPI_MAX);
+}
+
 }  // namespace
 
 bool goes_by_size(const FieldBound& field) {
@@ -28,7 +55,8 @@ bool goes_by_size(const FieldBound& field) {
   return norm == Norm::l2 || norm == Norm::gradient || norm == Norm::relative;
 }
 
-FieldErrors::FieldErrors(const Subject& subject, const std::vector<FieldBound>& rounded)
+FieldErrors::FieldErrors(const Subject& subject, const std::vector<FieldBound>& rounded,
+                         std::int64_t steps_done)
     : comm_(subject.comm), state_(subject.state) {
   for (const FieldBound& field : rounded) {
     if (static_cast<Norm>(field.norm) == Norm::relative) {
@@ -40,6 +68,7 @@ FieldErrors::FieldErrors(const Subject& subject, const std::vector<FieldBound>& 
       restored_[field.name].norm = norm_of(field);
     }
   }
+  for (auto& [name, size] : restored_) size.followed_steps = steps_done;
 }
 
 double FieldErrors::norm_of(const FieldBound& field) const {
@@ -68,25 +97,31 @@ std::vector<FieldBound> FieldErrors::now(std::vector<FieldBound> rounded) const 
   for (FieldBound& field : rounded) {
     const auto found = restored_.find(field.name);
     if (found == restored_.end()) continue;
-    const auto& [norm, values] = found->second;
+    const auto& [followed_steps, share_left, norm, values] = found->second;
     const double factor =
         values ? most_shrinkage(field.name, *values) : shrinkage(norm, norm_of(field));
-    field.error = std::min(field.error * factor, DBL_MAX);
+    field.error = std::min(field.error * share_left * factor, DBL_MAX);
   }
   return rounded;
 }
 
-bool is_overwritten(Trial& trial, const std::string& name, std::int64_t n) {
-  const auto result = [&](float factor) {
-    trial.load_real_state();
-    with_field(trial.state(), name, [=](auto values, const Part& /*part*/) {
-      for (auto& value : values) value *= factor;
-    });
-    trial.step(n);
-    return trial.state().digest();
-  };
-  const auto plain = result(1);
-  return trial.subject().comm->all(result(2) == plain);
+void FieldErrors::follow(Trial& trial, const Identity& identity, const std::string& name,
+                         std::int64_t steps_done, std::int64_t most_steps, double enough) {
+  const auto found = restored_.find(name);
+  if (found == restored_.end()) return;
+  const auto first =
+      std::max(std::exchange(found->second.followed_steps, steps_done), steps_done - most_steps);
+  double error = 0;
+  with_field(*state_, name, [&](auto values, const Part& /*part*/) {
+    for (const double value : values) error = std::max(error, std::abs(value));
+  });
+  error = comm_->all_reduce(error, MPI_MAX);
+  const Findings findings;
+  const LocalSteps local(trial, identity, findings);
+  double left = 1;
+  for (auto n = steps_done - 1; n >= first && left > enough; --n)
+    left *= share_left_by(local, name, n, error > 0 ? std::max(error, 1e-30) : 1);
+  found->second.share_left *= left;
 }
 
 }  // namespace sbx::run

@@ -19,13 +19,21 @@ bool goes_by_size(const FieldBound& field);
 class FieldErrors {
  public:
   /// Right after a restore, whose fields are those that restarts have `rounded`.
-  FieldErrors(const Subject& subject, const std::vector<FieldBound>& rounded);
+  FieldErrors(const Subject& subject, const std::vector<FieldBound>& rounded,
+              std::int64_t steps_done);
 
   /// Those fields, with their errors over their present sizes.
   [[nodiscard]] std::vector<FieldBound> now(std::vector<FieldBound> rounded) const;
+  /// The steps may have damped a field's error or replaced it, as in a running mean or a snapshot.
+  /// This finds by how much, in the last `most_steps` that it has not yet taken, and stops once
+  /// only the share `enough` is left.
+  void follow(Trial& trial, const Identity& identity, const std::string& name,
+              std::int64_t steps_done, std::int64_t most_steps, double enough);
 
  private:
   struct Size {
+    std::int64_t followed_steps = 0;
+    double share_left = 1;  ///< Of the error, after those.
     double norm = 0;
     std::optional<checkpoint::ScratchCopy> values{};  ///< In its place, under `Norm::relative`.
   };
@@ -38,8 +46,5 @@ class FieldErrors {
   State* state_;
   std::map<std::string, Size> restored_;
 };
-
-/// Whether step `n` writes that field anew, and so leaves none of its error. Collective.
-bool is_overwritten(Trial& trial, const std::string& name, std::int64_t n);
 
 }  // namespace sbx::run

@@ -13,7 +13,8 @@ PROGRAM = """
     def advance(u, v, total):
         u += v - 0.2 * u
         v -= 0.1 * u
-        total[...] = {"cancels": total + u, "grows": total + u * u, "anew": u}[kind]
+        total[...] = {"cancels": total + u, "grows": total + u * u, "anew": u,
+                      "mean": (total + u) / 2}[kind]
     with sbx.exit_on_error():
         run = open_run("out", 80, checkpoint_every_steps=20)
         run.protect_field("u", u, *where)
@@ -27,14 +28,16 @@ PROGRAM = """
             for _ in range(80):
                 advance(*exact)
             assert (run.statistics().steps_given_up > 0) == (kind == "cancels")
-            assert comm.allreduce(int((total != exact[2]).any())) == 2 * (kind == "grows")
+            is_rounded = comm.allreduce((total != exact[2]).any(), MPI.LOR)
+            assert kind == "mean" or is_rounded == (kind == "grows")
             assert np.linalg.norm(total - exact[2]) <= 0.01 * np.linalg.norm(exact[2])
             run.finish()
         del run"""
 
 
 @pytest.mark.parametrize("norm, kind", [("l2", "cancels"), ("gradient", "cancels"), ("l2", "anew"),
-                                        ("relative", "cancels"), ("relative", "grows")])
+                                        ("l2", "mean"), ("relative", "cancels"),
+                                        ("relative", "grows")])
 def test_only_an_error_over_the_bound_costs_a_pass(tmp_path: Path, norm: str, kind: str) -> None:
     for last in 25, 45, -1:
         start(PROGRAM, tmp_path, norm, kind, last)

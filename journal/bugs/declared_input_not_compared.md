@@ -9,7 +9,13 @@ Scripts: `declared_input_not_compared`, `other_friction_gets_old_rupture`, `move
 
 **Fix.** [Every store has sums of its inputs](../comparing-inputs.md), and a step that is not linear needs those or a fingerprint.
 
-**Still not seen.** In a linear solver that does not declare them, the same edits of a quiet source, a running spectrum or a later medium are left to the test states, which are as they were.
+A model that tested this fix found more, which are mended. On other boxes, texts, lists and maps of whole numbers were not compared, nor several values a node (`edited_word_slips_on_other_ranks`, `longer_list_slips_on_other_ranks`,
+`ghosted_mask_slips_on_other_ranks`, `grown_patch_slips_on_other_ranks`). Too much passed for round-off (`edited_struct_slips_on_the_same_ranks`, `small_constant_slips_under_fingerprint`), and too little (`last_digits_refused_on_other_ranks`).
+A finished run did not store inputs that had been accepted (`accepted_input_refused_again`).
+
+**Still refused.** A real number that all ranks share and that follows the size of the boxes looks like an edited one (`box_length_refused_under_fingerprint`).
+
+**Still not seen.** An undeclared bounded term in a few steps of a `step(n)` passes as linear (`undeclared_friction_slips`). In a linear solver that does not declare them, the same edits of a quiet source, a running spectrum or a later medium are left to the test states, which are as they were.
 
 **Test.** `tests/run/test_stored_inputs.py`.
 

@@ -30,6 +30,7 @@ struct InputForm {
   /// How far round-off may move each sum. They are not stored.
   std::vector<double> slack{};
   std::vector<double> root_slack{};
+  std::vector<double> zero_slack{};  ///< Of `sums`, for zeros that a sum in `double` has missed.
   static auto fields(auto& s) {
     return std::tie(s.order, s.bytes, s.digest, s.sums, s.root_sums, s.norms);
   }

@@ -54,15 +54,18 @@ struct RealSums {
     });
   }
 
-  // A difference such as 1 - exp(-x) has the round-off of its terms, however small it is.
+  // A difference such as 1 - exp(-x) has the round-off of its terms, however small it is. But a
+  // short list holds constants, each in a unit of its own.
   void finish(const comm::Communicator& comm, std::size_t count, double share, InputForm& form) {
     comm.start_all_reduce(std::span<double>(sums), MPI_SUM).wait();
     const auto row = [&](Row one) { return std::span(sums).subspan(one * kSums, kSums); };
-    const double terms = std::min(std::sqrt(std::ranges::max(row(squares))), 1.0);
+    const double loudest = count > kSums ? std::sqrt(std::ranges::max(row(squares))) : 0;
+    const double terms = share * std::min(loudest, 1.0);
     form.norms.push_back(std::sqrt(std::reduce(row(squares).begin(), row(squares).end())));
     for (std::size_t i = 0; i < std::min(count, kSums); ++i) {
       form.sums.push_back(row(values)[i]);
-      form.slack.push_back(kInputShare * std::max(std::sqrt(row(squares)[i]), terms));
+      form.slack.push_back(std::max(kInputShare * std::sqrt(row(squares)[i]), terms));
+      form.zero_slack.push_back(count > 4 * kSums ? 1e-13 * loudest : -1);
       form.root_sums.push_back(row(roots)[i]);
       form.root_slack.push_back(share * std::sqrt(row(root_squares)[i]));
     }

@@ -101,14 +101,19 @@ Kind change_of(const InputForm& then, const InputForm& now, const InputColumn& c
   const auto are_near = [&](std::size_t first, std::size_t end) {
     return agree(&InputForm::sums, &InputForm::slack, first, end);
   };
+  const auto are_rounded = [&](std::size_t first, std::size_t end) {
+    return agree(&InputForm::root_sums, &InputForm::root_slack, first, end) ||
+           agree(&InputForm::sums, &InputForm::zero_slack, first, end);
+  };
   if (is_untyped(column)) {
     const std::size_t floats = std::min(now.bytes / sizeof(float), InputForm::kSums);
-    const bool may_be_rounded = (now.bytes % sizeof(float) == 0 && are_near(0, floats)) ||
-                                (now.bytes % sizeof(double) == 0 && are_near(floats, count));
-    return may_be_rounded ? kPossible : kCertain;
+    if (now.bytes % sizeof(float) == 0 && are_near(0, floats)) return kPossible;
+    if (now.bytes % sizeof(double) != 0 || !are_near(floats, count)) return kCertain;
+    // The low half of what is read as a double may be a number of its own.
+    return are_rounded(floats, count) ? kPossible : kLikely;
   }
   if (!are_near(0, count)) return kCertain;
-  return agree(&InputForm::root_sums, &InputForm::root_slack, 0, count) ? kNone : kPossible;
+  return are_rounded(0, count) ? kNone : kPossible;
 }
 
 bool have_one_norm(const InputForm& then, const InputForm& now) {
@@ -224,7 +229,7 @@ struct Comparer {
                              form_of(&column, InputForm::kCopies) != nullptr;
       return is_shared && !is_untyped(column) ? kLikely : kPossible;
     }
-    return has_same_norm.value_or(true) ? std::nullopt : std::optional(kPossible);
+    return has_same_norm.value_or(true) ? std::nullopt : std::optional(kLikely);
   }
 
   [[nodiscard]] bool has_same_ranges() const {

@@ -101,6 +101,13 @@ def check_small_edits() -> None:
         expect(start(f"edit{number}", (2, 1), lambda: old), "", old)
         expect(start(f"edit{number}", (2, 1), lambda: new), "the input model", new)
         expect(start(f"edit{number}", (3, 1), lambda: old), "", old)
+    for number, given in enumerate([np.array([1e-7, 1000]), np.array([0.1, 1000], "f4")]):
+        held = given.view("V8") if number else given
+        expect(start(f"constant{number}", (2, 1), lambda: held, is_linear=True), "", number)
+        given[0] *= 3
+        expect(start(f"constant{number}", (2, 1), lambda: held, is_linear=True), "model", number)
+    for zero in 0, 5e-17:
+        expect(start("zeros", (2, 1), lambda: np.where(MODEL > 0.8, 0.3, zero)), "", zero)
     pair = np.stack([MODEL, MODEL], -1)
     others: list[Callable[[int], object]] = [
         lambda ranks: "smooth" if ranks == 2 else "rough",

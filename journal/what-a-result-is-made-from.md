@@ -38,6 +38,18 @@ There the start is refused, with the same advice. So `random_self_test_never_let
 A pass has an id, which its branches share. The first and the latest 128 runs are listed with their loss and a summary of their problem, in about 110 bytes each. The others take about 11.
 A run that a start skips stays on the lists of later ones by its id. That tells a run which is opened again from one that follows, as when windows are read in reverse.
 
+A model that tested the rule found more cases:
+
+| Script | Now |
+| --- | --- |
+| `extended_survey_of_windows_refused` | A run that has ended stands for those in its loop |
+| `scratch_loop_on_end_step_blocks_resume` | A run with no solver is known by its last state |
+| `corrected_unsaved_run_keeps_old_image`, `store_of_0_5_after_unsaved_run_refused` | A run that saves nothing counts as a scratch run |
+| `independent_teams_refused_on_fewer_ranks` | Such teams may deal their shots anew on other ranks |
+| `erased_shot_is_started_over`, `end_step_survey_fails_once_a_shot` | Each later shot would end a job to start over, so the first is refused until it is declared independent |
+
+Three of its wrong answers remain: `both_extended_keeps_old_image`, `added_shot_misses_the_stack` and `extended_run_of_0_5_keeps_old_image`. To count those as changes would ask every survey with images for the declaration when it grows. That is untried.
+
 A store of 0.5 has no list. Any pass that a later release began is newer than its steps, and so counts as a change.
 
 ## What no test can see

@@ -32,13 +32,15 @@ Process& process() {
 
 bool is_same_problem(const EarlierRun& a, const EarlierRun& b) {
   constexpr double kLastDigits = 1e-4;
-  if (!a.details || !b.details || !a.details->problem || !b.details->problem) return false;
-  const ProblemSummary& one = *a.details->problem;
-  const ProblemSummary& other = *b.details->problem;
+  if (!a.details || !b.details) return false;
+  const ProblemSummary& one = a.details->problem;
+  const ProblemSummary& other = b.details->problem;
   const auto is_near = [](double x, double y) { return std::abs(x - y) <= kLastDigits; };
   return one.digest == other.digest && (one.boxes != other.boxes || one.inputs == other.inputs) &&
          std::ranges::equal(one.sums, other.sums, is_near);
 }
+
+bool counts(const EndedRun& now) { return !now.is_later && now.run.is_compared; }
 
 /// Pairs the runs of two starts.
 struct Pairing {
@@ -82,23 +84,21 @@ bool has_same_results(const EarlierRun& old, const EndedRun& now, bool is_extend
 
 }  // namespace
 
-std::optional<ProblemSummary> summary_of(const CheckRecord& record,
-                                         const std::string& fingerprint) {
+ProblemSummary summary_of(const CheckRecord& record, const std::string& fingerprint, State& state) {
   const auto& outline = record.identity.outline;
-  if (!outline && fingerprint.empty()) return {};
   const Provenance& provenance = record.program.provenance;
   ProblemSummary summary{.digest = base::checksum(std::as_bytes(std::span(fingerprint))),
                          .boxes = provenance.boxes};
   for (const InputDigest& input : provenance.inputs)
     summary.inputs = scramble(summary.inputs + input.digest);
-  if (!outline) return summary;
-  summary.digest += scramble(outline->kind) + outline->units;
+  const Sketch sketch = outline ? outline->sketch : state.sketch();
+  if (outline) summary.digest += scramble(outline->kind) + outline->units;
   // Each row counts by its direction and the logarithm of its norm, so all changes are relative.
-  for (std::size_t row = 0; row < outline->sketch.arrays(); ++row) {
-    const double norm = outline->sketch.norm(row);
+  for (std::size_t row = 0; row < sketch.arrays(); ++row) {
+    const double norm = sketch.norm(row);
     if (!std::isnormal(norm)) continue;
     summary.sums[row % summary.sums.size()] += std::log(norm);
-    for (std::size_t place = row; const double sum : outline->sketch.sums(row))
+    for (std::size_t place = row; const double sum : sketch.sums(row))
       summary.sums[place++ % summary.sums.size()] += sum / norm;
   }
   return summary;
@@ -135,7 +135,8 @@ auto EarlierRuns::first_change(bool is_extended) const -> std::optional<Change> 
     if (old->is_compared && !has_same_results(*old, *now, is_extended)) return Change{now->folder};
   }
   // A start may skip runs, or add some. If it does both, one may stand in the other's place.
-  const auto added = std::ranges::find(runs.added, false, &EndedRun::is_later);
+  const auto added =
+      std::ranges::find_if(runs.added, [](const EndedRun* now) { return counts(*now); });
   if (added == runs.added.end() || std::ranges::none_of(runs.missing, &EarlierRun::is_compared))
     return {};
   for (const EndedRun* now : runs.added) {
@@ -153,12 +154,19 @@ auto EarlierRuns::first_change(bool is_extended) const -> std::optional<Change> 
 auto EarlierRuns::change_since_0_5() const -> std::optional<Change> {
   if (std::ranges::any_of(leeway_->inputs, &Input::is_scratch)) return {};
   for (const EndedRun& now : present_) {
-    if (!now.began_before_0_6 && !now.is_later)
+    if (now.is_newer_than_0_5 && counts(now))
       return Change{now.folder, now.run.details.value().pass.steps_given_up == 0
                                     ? Change::Kind::other_folder
                                     : Change::Kind::other_steps};
   }
   return {};
+}
+
+bool EarlierRuns::has_erased_input() const {
+  return std::ranges::any_of(present_, [this](const EndedRun& now) {
+    return now.has_erased_frames &&
+           std::ranges::count(leeway_->inputs, now.run.details.value().pass, &Input::pass) > 0;
+  });
 }
 
 void EarlierRuns::adopt() {
@@ -191,6 +199,8 @@ void EarlierRuns::note_end(EndedRun run) const {
   process().known_from.emplace(run.run.pass_id, place);
   for (const EarlierRun& one : leeway_->earlier_runs.value_or(std::vector<EarlierRun>{}))
     process().known_from.emplace(one.pass_id, place);
+  // From now on it stands for the runs in its loop, which a resume skips.
+  for (EndedRun& inner : ended) inner.run.is_compared &= inner.outer_store != run.store;
   if (place == ended.size()) ended.emplace_back();
   ended[place] = std::move(run);
 }

@@ -9,6 +9,7 @@
 
 #include "comm/communicator.hpp"
 #include "record/record.hpp"
+#include "record/state.hpp"
 
 namespace sbx::run {
 
@@ -17,17 +18,20 @@ struct EndedRun {
   std::uint64_t store = 0;
   std::string folder{};
   EarlierRun run{};
-  Loss allowed{};  ///< By this start.
-  bool began_before_0_6 = false;
+  Loss allowed{};                  ///< By this start.
+  std::uint64_t outer_store = 0;   ///< Of the run in whose loop it ended, if any.
+  bool is_newer_than_0_5 = false;  ///< A later release has begun and saved its pass.
+  bool has_erased_frames = false;
   /// It comes after the run that asks, which is only being opened again.
   bool is_later = false;
   static auto fields(auto& s) {
-    return std::tie(s.store, s.folder, s.run, s.allowed, s.began_before_0_6, s.is_later);
+    return std::tie(s.store, s.folder, s.run, s.allowed, s.outer_store, s.is_newer_than_0_5,
+                    s.has_erased_frames, s.is_later);
   }
 };
 
-/// Nothing if the run has neither an outline nor a fingerprint.
-std::optional<ProblemSummary> summary_of(const CheckRecord& record, const std::string& fingerprint);
+/// The last `state` stands in for a missing outline. Collective.
+ProblemSummary summary_of(const CheckRecord& record, const std::string& fingerprint, State& state);
 
 /// Those of one run. Its `leeway` has them as they were when its steps were taken.
 class EarlierRuns {
@@ -44,6 +48,8 @@ class EarlierRuns {
   void find(const comm::Communicator& comm, std::uint64_t store, std::uint64_t pass_id);
   /// A run that `is_extended` may go on with others that are.
   [[nodiscard]] std::optional<Change> first_change(bool is_extended) const;
+  /// Whether one that the steps were seen to read has lost frames since.
+  [[nodiscard]] bool has_erased_input() const;
   /// The steps go with this start's from here on, and with those that it has skipped.
   void adopt();
   /// Before a save.

@@ -2,10 +2,11 @@
 #include <fmt/format.h>
 
 #include <functional>
+#include <random>
 
 #include "base/checksum.hpp"
 #include "base/environment.hpp"
-#include "checkpoint/host/environment.hpp"
+#include "checkpoint/host/teams.hpp"
 #include "checkpoint/kept.hpp"
 #include "record/nodes.hpp"
 #include "run/impl.hpp"
@@ -49,7 +50,9 @@ bool Run::Impl::is_state(std::span<const std::byte> values) {
 std::uint64_t Run::Impl::pass_id() {
   const std::uint64_t id = accounts_.totals().leeway.pass_id;
   const run::Pass now = pass();
-  return id != 0 ? id : run::scramble(now.run) + static_cast<std::uint64_t>(now.steps_given_up);
+  return id != 0 ? id
+                 : run::scramble(saves() || steps_done() > 0 ? now.run : store_id_) +
+                       static_cast<std::uint64_t>(now.steps_given_up);
 }
 
 void Run::Impl::adopt_earlier_runs() {
@@ -58,6 +61,7 @@ void Run::Impl::adopt_earlier_runs() {
     leeway.pass_id = pass_id();
     leeway.earlier_runs.reset();
   }
+  leeway.job_ranks = comm::job_size();
   earlier_runs_.adopt();
 }
 
@@ -70,21 +74,29 @@ void Run::Impl::sign_earlier_runs(run::Leeway& stamped) {
 }
 
 void Run::Impl::note_end_for_later_runs(const run::Loss& loss) {
-  run::EndedRun ended{.store = open_.run(),
+  run::EndedRun ended{.store = store_id_,
                       .folder = dependencies_.folder(),
                       .allowed = request_.allowed_loss(),
-                      .began_before_0_6 = accounts_.totals().leeway.pass_id == 0};
+                      .is_newer_than_0_5 = saves() && accounts_.totals().leeway.pass_id != 0};
+  for (const checkpoint::OpenRun* outer : open_.outer_runs()) {
+    if (outer->has_stepped()) ended.outer_store = of(*outer).store_id_;
+  }
+  if (&leader() != this) ended.outer_store = leader().store_id_;
+  ended.has_erased_frames = checkpointer_.kept()->has_discarded_parts();
   ended.run.pass_id = pass_id();
   ended.run.steps = steps_done();
-  ended.run.details = {
-      base::checksum(std::as_bytes(std::span(ended.folder))), pass(), loss,
-      run::summary_of(checks_.record(), checkpoint::fingerprint_of(options_.checkpoint))};
+  ended.run.details = {base::checksum(std::as_bytes(std::span(ended.folder))), pass(), loss,
+                       run::summary_of(checks_.record(), options_.checkpoint.fingerprint, state_)};
   earlier_runs_.note_end(std::move(ended));
 }
 
 // To start over is right whether or not the body has used the changed run. The user is asked where
 // that cannot be done, would lose saved steps, or might happen at every start.
 auto Run::Impl::compare_earlier_runs(const std::optional<run::CheckRecord>& stored) -> Doubt {
+  // A run that saves nothing is worked out anew in each start, like one in a scratch folder.
+  store_id_ = saves() || step_ > 0
+                  ? open_.run()
+                  : comm_.all_reduce(run::scramble(std::random_device()()), MPI_BXOR);
   if (!stores_ || comm_.all(is_independent_)) return {};
   run::Leeway& leeway = accounts_.totals().leeway;
   earlier_runs_.find(comm_, open_.run(), pass_id());
@@ -96,22 +108,27 @@ auto Run::Impl::compare_earlier_runs(const std::optional<run::CheckRecord>& stor
   const bool is_continued = resumed_.was_finished && has_steps_left();
   const auto change =
       earlier_runs_.first_change(is_continued || options_.steps != stored->identity.budget_steps);
-  if (!change) return {};
+  using enum run::EarlierRuns::Change::Kind;
+  // Independent teams deal their shots anew when the job has other ranks.
+  const bool is_dealt_anew =
+      checkpoint::teams::word() == Teams::independent && leeway.job_ranks != comm::job_size();
+  if (!change || (change->kind == other_folder && is_dealt_anew)) return {};
   if (comm_.any(base::environment_text("SBX_INDEPENDENT_RUNS") == "1")) {
     checkpointer_.note_change();
     return {};
   }
-  using enum run::EarlierRuns::Change::Kind;
   const bool is_first_correction =
       change->kind == other_run && resumed_.was_finished && accounts_.totals().steps_given_up == 0;
+  // Such a loop needs a new start for it, and so would each later shot.
+  const bool ends_job = driver_ != run::Driver::sbx && !bytes_.empty();
   const bool may_repeat =
-      change->kind != other_steps && !is_first_correction && !follows_new_noise();
+      (change->kind != other_steps || ends_job) && !is_first_correction && !follows_new_noise();
   const bool must_anyway =
       is_of_lost_outer_pass(*stored) || !dependencies_.why_stale(leeway).empty();
   return {fmt::format("its body may have used results of {}, which are new to it. If it uses none "
                       "of other runs, call run.independent(), or set SBX_INDEPENDENT_RUNS=1",
                       change->folder),
-          comm_.all(must_anyway || (!is_continued && !may_repeat && open_.erasures().empty()))};
+          comm_.all(must_anyway || (!is_continued && !may_repeat && !has_erased_input()))};
 }
 
 void Run::Impl::settle_doubt(const Doubt& doubt) {
@@ -119,11 +136,10 @@ void Run::Impl::settle_doubt(const Doubt& doubt) {
     if (!doubt.may_start_over) {
       throw Error(
           Exit::bad_input,
-          fmt::format(
-              "the store holds step {}, but {}. Otherwise give this run a new "
-              "folder{}. Nothing is lost",
-              steps_done(), doubt.cause,
-              open_.erasures().empty() ? "" : ", and also the run whose frames it has erased"));
+          fmt::format("the store holds step {}, but {}. Otherwise give this run a new "
+                      "folder{}. Nothing is lost",
+                      steps_done(), doubt.cause,
+                      !has_erased_input() ? "" : ", and also the run whose frames it has erased"));
     }
     if (resumed_.why_stale.empty()) resumed_.why_stale = doubt.cause;
     return;

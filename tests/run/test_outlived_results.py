@@ -214,6 +214,55 @@ def test_the_final_field_may_replace_an_array_that_was_recalled(tmp_path: Path) 
     assert (folders.exported(tmp_path, "run", "final") == 6).all()
 
 
+# Follows a program's first runs, and prints its own steps given up.
+LAST_STAGE = """
+    with sbx.exit_on_error(), open_run("last", 2) as run:
+        run.protect_field("v", v, *where)
+        v[...] = 0
+        run.solve(**count(v), after_step=lambda n: run.keep("image", u * v, *where))
+        if comm.rank == 0:
+            print(run.statistics().steps_given_up)"""
+
+
+def given_up(program: str, root: Path, *words: object, machines: int = 2) -> int:
+    return int(folders.start(program + LAST_STAGE, root, *words, machines=machines).stdout)
+
+
+def test_a_run_with_no_saves_and_no_solver_is_known_by_its_state(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run("first", 1, checkpoint_every_s=0) as run:
+        run.protect_field("u", u, *where)
+        run.restore()
+        u += int(words[0])
+        run.end_step()
+        run.finish()"""
+    assert [given_up(program, tmp_path, source) for source in (1, 1, 2)] == [0, 0, 2]
+
+
+def test_an_outer_run_stands_for_its_inner_runs(tmp_path: Path) -> None:
+    program = """
+    for name in words:
+        with sbx.exit_on_error(), open_run(name, 1) as outer:
+            u[...] = v[...] = ord(name)
+            outer.protect_field("u", u, *where)
+            def solve_inner(n):
+                with open_run(f"{name}{n}", 1) as inner:
+                    inner.protect_field("v", v, *where)
+                    inner.solve(**count(v))
+            outer.solve(**count(u), after_step=solve_inner)"""
+    assert [given_up(program, tmp_path, *names) for names in ("a", "ba")] == [0, 0]
+
+
+def test_independent_teams_may_deal_their_shots_anew_on_other_ranks(tmp_path: Path) -> None:
+    program = """
+    sbx.join_job(comm, teams="independent")
+    with sbx.exit_on_error(), open_run(f"shot{comm.size}", comm.size) as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u))
+    u[...] = 1"""
+    assert [given_up(program, tmp_path, machines=machines) for machines in (2, 3)] == [0, 0]
+
+
 def test_erased_frames_are_made_again_for_a_reader_that_starts_over(tmp_path: Path) -> None:
     program = """
     with sbx.exit_on_error(), open_run("forward", 2, compress="off") as forward:
@@ -229,6 +278,23 @@ def test_erased_frames_are_made_again_for_a_reader_that_starts_over(tmp_path: Pa
     assert told(program, tmp_path / "job", "always") != right
     folders.start(SWAP + program + TELL, tmp_path / "job", "off", code=75)
     assert told(program, tmp_path / "job", "off") == right
+
+
+def test_a_mere_doubt_starts_no_reader_of_erased_frames_over(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error():
+        for name, steps in ("other", int(words[0])), ("forward", 1):
+            forward = open_run(name, steps)
+            u[...] = 0
+            forward.protect_field("u", u, *where)
+            frames = sbx.Series(forward, "frames", u.dtype, *where)
+            forward.solve(**count(u), after_step=lambda n: frames.append(n, u))
+        with open_run("backward", 1) as run:
+            run.protect_field("v", v, *where)
+            run.solve(**count(v), after_step=lambda n: run.keep("image", frames.read(1), *where))
+        frames.erase()"""
+    folders.start(program, tmp_path, 1)
+    assert "run.independent()" in folders.start(program, tmp_path, 2, code=64).stderr
 
 
 def old_stores(root: Path) -> list[dict[str, str]]:

@@ -10,4 +10,5 @@ Found by a model that tested the fix of [fields in another order](fields-in-anot
 
 **Test.** `Pricing.CoversThemInAValidatedRunToo`.
 
-**Cost.** One local step for each step of the run, at its first start. An `advance` pays nothing.
+**Cost.** One local step for each step of the run, at its first start and after a change of its last step. That includes steps that `end_here` will cut off, as in any sweep (`validated_run_sweeps_steps_it_never_takes`). An `advance` pays nothing.
+At first each resume paid it too. A model that tested the fix found that (`validated_run_sweeps_at_every_resume`), and `test_a_validated_resume_does_not_sweep_again` holds it.

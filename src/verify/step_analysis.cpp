@@ -100,6 +100,11 @@ class StepAnalysis {
 
   // A client's word that its steps are alike does not say what each use of a plan carries.
   void compare_cargoes() {
+    if (const Findings* stored = plan_->cargoes) {
+      findings_->cargo_varies = stored->cargo_varies;
+      if (stored->cargo_varies) findings_->odd_steps = stored->odd_steps;
+      return;
+    }
     local_.follow(plan_->log);
     const auto rank = trial_->subject().comm->rank();
     const auto sent = local_.take_each(last_step_, [&](std::size_t n) {

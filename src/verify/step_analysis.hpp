@@ -28,6 +28,8 @@ struct AnalysisPlan {
   const Identity* stored = nullptr;
   SweepLog* log = nullptr;  ///< Null if no later start could go on with the sweep.
   bool prices_follow = true;
+  /// If it is not null, it has compared what all the steps send.
+  const Findings* cargoes = nullptr;
 };
 
 /// Where no source fires.

@@ -18,7 +18,7 @@ set(sbx_long_tests
   checkpoint.test_other_runs=60
   checkpoint.test_results=75
   checkpoint.test_stores=50
-  checkpoint.test_wiped_disks=80
+  checkpoint.test_wiped_disks=100
   checkpoint_simulation_test=200
   checks_test_3=70
   faults.test_checker=60

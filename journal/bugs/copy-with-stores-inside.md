@@ -11,3 +11,7 @@ It had no script. A model found it by reading the code.
 **Test.** `test_so_does_a_copy_with_its_stores_inside`.
 
 **Cost.** A folder that was only moved, and is extended, also leaves its earlier result there.
+
+A folder that was renamed, extended and renamed back then went to its earlier result (`folder_renamed_back_loses_steps`, by the model "archives"). One whose mark is of the archive's last start now stays there: `test_a_folder_that_gets_its_old_name_back_keeps_its_steps`.
+
+The fault campaign's `branched_trial/*/2` showed that a run in such a place dropped its fallback, though only its folder leads there. It now keeps it.

@@ -6,7 +6,7 @@ It had no script. A model found it by reading the code.
 
 **Cause.** Only live members test their stores. Each machine of a run has its manifest, so that hides a run only if all its machines are absent.
 
-**Fix.** A view lists the members that fell away several at once, until they return. A stop gives 70 while they are as many as the smallest run with an archive has machines. Members that are lost one at a time do not count, since each restart repairs the finished runs. To count every absent member would fail all stops of a large survey with a few dead machines.
+**Fix.** A view lists the members that fell away several at once, until they return. A stop gives 70 while they are as many as the smallest run with an archive has machines. That holds only once a team has left the file `teams` in a store: at first a shot of an earlier, smaller job counted too (`two_lost_machines_fail_a_sound_stop`, by the model "archives"). Members that are lost one at a time do not count, since each restart repairs the finished runs. To count every absent member would fail all stops of a large survey with a few dead machines.
 
 **Test.** `Endings.AStopNeedsTheMembersOfATeamThatWasLostWhole`.
 

@@ -108,7 +108,9 @@ bool has_been_archived(const Store& store) {
 void assign_archive(FileSystem& files, const HeldRun& run, const Path& archive) {
   const Store store(files, run.root, run.writer);
   // A result that was set aside lies inside it.
-  if (run.is_occupied || (run.archive() / "").native().starts_with((archive / "").native())) return;
+  const bool is_inside =
+      !archive.empty() && run.archive().native().starts_with((archive / "").native());
+  if (run.is_occupied || run.archive() == archive || is_inside) return;
   const auto has_run = [&](const Path& place) {
     return !place.empty() && files.status_of(place / kCheckpointsFolder) &&
            Store(files, place).owner().value_or(Incarnation{}).run() == run.run();
@@ -127,6 +129,8 @@ void assign_archive(FileSystem& files, const HeldRun& run, const Path& archive) 
 std::vector<HeldRun> held_runs(FileSystem& files, const Path& store, ReadStage read_stage) {
   std::vector<HeldRun> runs;
   collect(files, store, runs);
+  const bool has_teams = files.status_of(store / kTeamsName).has_value();
+  for (HeldRun& run : runs) run.is_beside_teams = has_teams;
   for (std::size_t i = read_stage == nullptr ? 0 : runs.size(); i-- > 0;) {
     runs[i].read_stage = read_stage;
     if (auto result = find_earlier_result(Store(files, runs[i].root), runs[i]))

@@ -86,6 +86,27 @@ def test_an_archive_that_comes_late_takes_the_skipped_shots(tmp_path: Path, prel
     assert exported(tmp_path, "archives/first", stores="archives/first").min() == 10
 
 
+def test_an_assigned_archive_fails_no_stop_for_good(tmp_path: Path) -> None:
+    assigns = '    sbx.assign_archives(comm, ".", "{}")'
+    start(COUNTER, tmp_path, "first", 10, -1)
+    (tmp_path / "mistyped").touch()
+    start(assigns.format("mistyped") + SHOTS, tmp_path, "last", code=70)
+    start(assigns.format("") + SHOTS, tmp_path, "last", code=75)
+    shutil.rmtree(tmp_path / "first")
+    start(assigns.format("archives") + SHOTS, tmp_path, "last", code=75)
+
+
+def test_a_folder_that_gets_its_old_name_back_keeps_its_steps(tmp_path: Path) -> None:
+    program = '    del os.environ["SBX_STORE"]' + COUNTER
+    for folder, steps, later in ("out", 10, "longer"), ("longer", 20, "out"):
+        start(program, tmp_path, folder, steps, -1, "checkpoint_archive=archive")
+        (tmp_path / folder).rename(tmp_path / later)
+    for store in tmp_path.glob("out/store-*"):
+        shutil.rmtree(store)
+    said = start(program, tmp_path, "out", 30, -1, "checkpoint_archive=archive").stderr
+    assert "checkpoint of step 20" in said
+
+
 def test_a_project_that_was_renamed_has_its_archives_mended(tmp_path: Path) -> None:
     (tmp_path / "old").mkdir()
     program = """

@@ -13,7 +13,8 @@ Task<> Coordinator::retire() {
   // `end` records it.
   roster_.start.fingerprint = cluster_.settings().fingerprint;
   co_await make_own();
-  const bool is_archived = newest_ && archiver_->holds(newest_->id());
+  const bool is_archived =
+      newest_ && archiver_->holds(newest_->id()) && !cluster_.settings().has_archive_aside;
   if (parent_) {
     if (is_archived) parent_.reset();
     co_await prune();

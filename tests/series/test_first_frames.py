@@ -22,7 +22,8 @@ def test_a_second_pass_keeps_just_the_frames_from_before_the_first_step(tmp_path
             if "stop" in words:
                 os.kill(os.getpid(), signal.SIGUSR1)
         advance = lambda a: np.add(u, a[0] * shape, out=u)
-        if run.begin(**count(u) | dict(advance=advance), after_step=body) == 0:
+        before = lambda n: n == 0 and counted.append(len(counted.steps), u)
+        if run.begin(**count(u) | dict(advance=advance), after_step=body, before_steps=before) == 0:
             back.append(60, u)
         while run.step() or not run.audit():
             pass
@@ -31,8 +32,8 @@ def test_a_second_pass_keeps_just_the_frames_from_before_the_first_step(tmp_path
         comm.rank or print(*steps)"""
     # A rounded checkpoint makes the first pass lossy.
     start(program, tmp_path, "always", "stop", code=75)
-    assert start(program, tmp_path, "always").stdout == "[0, 20, 40, 60] [0, 1, 2] False\n"
-    assert start(program, tmp_path, "off").stdout == "[0, 20, 40, 60] [0, 1, 2] True\n"
+    assert start(program, tmp_path, "always").stdout == "[0, 20, 40, 60] [0, 1, 2, 3] False\n"
+    assert start(program, tmp_path, "off").stdout == "[0, 20, 40, 60] [0, 1, 2, 3] True\n"
 
 
 def test_the_output_sees_the_traces_of_its_own_step(tmp_path: Path) -> None:

@@ -6,6 +6,6 @@ Scripts: `shots_of_0_5_still_lack_snapshots`, found by a model that tested upgra
 
 **Cause.** It trusted the old receipt, whose request had the snapshots.
 
-**Fix.** That receipt counts only if the first snapshot has one too.
+**Fix.** That receipt counts only if the first snapshot has one too. Snapshots with a bound have no files, so their receipt is trusted as before. The first version opened those shots again (`bounded_snapshots_of_0_5_taken_again`, found by a model that tested it).
 
 **Test.** None in the suite, since it needs a survey that 0.5 has run twice. The script passes.

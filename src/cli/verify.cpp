@@ -233,9 +233,10 @@ Json verify_run(const StoreArguments& arguments, const checkpoint::StoredRun& ru
 }
 
 int verify(const StoreArguments& arguments) {
-  Json runs = arguments.examine_runs(
-      checkpoint::Survey(arguments.paths).select_with_copies(arguments.folder),
-      std::bind_front(verify_run, arguments));
+  const checkpoint::Survey survey(arguments.paths, checkpoint::kCheckpointsFolder,
+                                  checkpoint::SetAside::included);
+  Json runs = arguments.examine_runs(survey.select_with_copies(arguments.folder),
+                                     std::bind_front(verify_run, arguments));
   // A survey's newest shot has nothing to lose yet.
   if (std::any_of(runs.begin(), runs.end(),
                   [](auto& run) { return run["fault"] != kNotSavedYet; })) {

@@ -52,7 +52,7 @@ bool is_store(const Path& folder, std::string_view marker) {
                              [&](const Path& path) { return is_owner(path).has_value(); });
 }
 
-void find_stores(const Path& folder, const char* marker, std::set<Path>& visited,
+void find_stores(const Path& folder, const char* marker, SetAside aside, std::set<Path>& visited,
                  std::set<Path>& found) {
   std::error_code ignored;
   if (!fs::is_directory(folder, ignored)) return;
@@ -64,8 +64,8 @@ void find_stores(const Path& folder, const char* marker, std::set<Path>& visited
     // A link to a folder above would bring in every run there is.
     const Path target = fs::is_symlink(inner, ignored) ? fs::canonical(inner, ignored) : inner;
     if (name == "lost+found" || parse_folder_name(name) || lies_in(real, target)) continue;
-    if (name == kEarlierFolder && found.contains(real)) continue;
-    find_stores(inner, marker, visited, found);
+    if (name == kEarlierFolder && aside == SetAside::skipped && found.contains(real)) continue;
+    find_stores(inner, marker, aside, visited, found);
   }
 }
 
@@ -354,13 +354,13 @@ bool StoredRun::has(Role role) const {
   return std::ranges::any_of(roles, [&](const auto& store) { return store.second == role; });
 }
 
-Survey::Survey(const std::vector<Path>& paths, const char* marker) : paths_(paths) {
+Survey::Survey(const std::vector<Path>& paths, const char* marker, SetAside aside) : paths_(paths) {
   if (paths.empty()) throw Error(Exit::bad_input, "no store was given");
   std::set<Path> visited;
   std::set<Path> roots;
   for (const Path& path : paths) {
     if (!fs::exists(path)) throw no_store(path);
-    find_stores(path, marker, visited, roots);
+    find_stores(path, marker, aside, visited, roots);
   }
   const auto files = posix_file_system();
   Group stores;

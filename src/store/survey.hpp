@@ -40,11 +40,15 @@ struct StoredRun {
 /// store has the same. Empty if it has been given no piece.
 std::string head_of_log(const Path& root);
 
+/// The runs that an archive has set aside. Readers take an archive for its present run.
+enum class SetAside : std::uint8_t { skipped, included };
+
 class Survey {
  public:
   /// Each path is a store or an archive, or has them at any depth. A store is a folder that has
   /// `marker`. Throws `Exit::bad_input` if a path does not exist, or a folder cannot be read.
-  explicit Survey(const std::vector<Path>& paths, const char* marker = kCheckpointsFolder);
+  explicit Survey(const std::vector<Path>& paths, const char* marker = kCheckpointsFolder,
+                  SetAside aside = SetAside::skipped);
 
   /// In the order of their names.
   const std::vector<StoredRun>& runs() const { return runs_; }

@@ -121,3 +121,15 @@ def test_the_roster_of_a_machine_that_has_left_does_not_count(site: Path) -> Non
     sbx("verify", "stores", code=1)
     solve(site, "shot", "stores", machines=2, steps=20)
     sbx("verify", "stores")
+
+
+def test_a_run_that_was_set_aside_in_its_archive_is_read(site: Path) -> None:
+    def extend(out: str, steps: int) -> Path:
+        return solver.solve(site / "run.toml", site / out, [1, 1], steps=steps, archive="archive")
+
+    shutil.copytree(extend("shot", 10), "copy")
+    extend("copy", 20)
+    extend("shot", 30)
+    sbx("verify", "shot", "archive")
+    cut_pieces(site / "archive/earlier")
+    sbx("verify", "shot", "archive", code=1)

@@ -6,8 +6,10 @@ Found by a model that tested the clients of 0.6. Script: `node_numbers_arrive_wr
 
 **Cause.** Local steps replace each call by a copy, and rough steps and test noise change its values. All came before any test of what the call carries.
 
-**Fix.** Under the preload library, a start first takes one step on two states, by MPI alone. A call that sends the same in both, and not only zeros, stays with MPI for good.
+**Fix.** Under the preload library, a start first takes one step on two states, by MPI alone. A call that sends the same in both stays with MPI for good.
 A step from rest would not do, since a `step(n)` may send its source through the field's own transposes.
+A model that tested the first form found two faults. A loud source drowned the states' difference (`loud_source_ends_preloaded_compression`), so that now goes by the first result.
+And a call that sent only zeros in that step was still taken (`node_numbers_of_a_short_source_arrive_wrong`).
 
 **Test.** `test_node_numbers_arrive_whole_in_test_steps`.
 

@@ -126,8 +126,10 @@ def test_node_numbers_arrive_whole_in_test_steps(tmp_path: Path, compress: str) 
     u, lines, got = np.zeros((4, 16, 16)), np.zeros((4, 16, 16)), np.zeros((2, 2))
     def step(n):
         pairs = [[1024 * to + 500 + comm.rank, n < 30] for to in (0, 1)]
-        comm.Alltoall(np.array(pairs, float), got)
-        assert list(got[:, 0] - 1024 * comm.rank) == [500, 501]
+        is_sent = n < 30 or words[0] == "always"
+        comm.Alltoall(is_sent * np.array(pairs, float), got)
+        assert not is_sent or list(got[:, 0] - 1024 * comm.rank) == [500, 501]
+        u[...] += 1e12 * np.sin(n)
         u.flat[500:502] += got[:, 1]
         comm.Alltoall(u, lines)
         comm.Alltoall(np.roll(lines, 257), u)

@@ -28,19 +28,17 @@ void Collectives::survey(const AllToAll& call, std::size_t step) {
     note_sent(sent, 0, values, call.value_bytes);
   }
   own->digests.at(step) = sent.echo.digest;
-  own->is_silent = sent.echo.silent;
 }
 
 void Collectives::end_survey() {
-  enum : std::uint8_t { heard = 1, varies = 2 };
   const auto& comm = planner_->context().comm;
-  std::vector<int> flags(comm.all_reduce<std::uint64_t>(surveyed_.size(), MPI_MAX));
-  std::ranges::transform(surveyed_, flags.begin(), [](const Surveyed& call) {
-    return (call.is_silent ? 0 : heard) | (call.digests[0] == call.digests[1] ? 0 : varies);
+  std::vector<int> varies(comm.all_reduce<std::uint64_t>(surveyed_.size(), MPI_MAX));
+  std::ranges::transform(surveyed_, varies.begin(), [](const Surveyed& call) {
+    return call.digests[0] == call.digests[1] ? 0 : 1;
   });
-  comm.start_all_reduce(std::span(flags), MPI_BOR).wait();
+  comm.start_all_reduce(std::span(varies), MPI_MAX).wait();
   for (std::size_t n = 0; n < surveyed_.size(); ++n) {
-    if (flags[n] == heard) fixed_.emplace(surveyed_[n].place, surveyed_[n].arguments);
+    if (varies[n] == 0) fixed_.emplace(surveyed_[n].place, surveyed_[n].arguments);
   }
   surveyed_.clear();
 }

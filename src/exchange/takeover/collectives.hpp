@@ -21,8 +21,7 @@ class Collectives {
 
   /// Notes what a call sends in the first or the second step of `Takeover::find_fixed_calls`.
   void survey(const AllToAll& call, std::size_t step);
-  /// Collective. After both, leaves to MPI the calls that sent the same in each, and not only
-  /// zeros.
+  /// Collective. After both, leaves to MPI the calls that sent the same in each.
   void end_survey();
   /// Notes a call for `adopt`. `members` are its communicator's ranks in the run.
   void note(const AllToAll& call, std::span<const int> members);
@@ -52,7 +51,6 @@ class Collectives {
     Place place{};
     std::uint64_t arguments = 0;
     std::array<std::uint64_t, 2> digests{};
-    bool is_silent = true;
   };
   struct Scripted {
     std::uint64_t arguments = 0;

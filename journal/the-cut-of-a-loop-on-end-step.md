@@ -11,6 +11,6 @@ That holds however the step's start is found, be it by its first exchange or by 
 | A new call at the start of a step | That is the loop of tasks, which exists |
 | Hold the *commit* until the next step has ended | Chosen, now [for `save_next` too](bugs/threshold-after-end-step.md). It covers a threshold that is tested after `end_step` |
 | Compare `Bytes` at the loop's end with those at its last `end_step` | [Chosen](bugs/bytes-changed-after-the-last-end-step.md). Only there does `W` come with no step after it |
-| Excuse an item that also changed before the start's first `end_step` | Not built. It would spare a loop that changes `Bytes` and then tests for its end, but an item may change on both sides |
+| At `end_here`, excuse `Bytes` that no resume can have skipped, or that also changed before the start's first `end_step` | Added, since a sound clock was refused. It misses an item that changes on both sides |
 
-So a loop that changes `Bytes` at its top, before it tests whether it is over, is now refused. The same command would have changed them again.
+So a loop that changes `Bytes` at its top, before it tests whether it is over, needs `end_here`. If it does so only in some steps, it can still be refused after a resume.

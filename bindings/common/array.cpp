@@ -63,6 +63,10 @@ void Array::require_box(std::string_view role, Type expected, const Box& box) co
 
 void Array::require_shape(std::string_view role, const Box& box) const {
   const auto extents = shape.extents();
+  // A list of vectors, unless it may be a transposed plane.
+  if (extents.size() == 2 && extents[1] > 0 && box.extent[2] % extents[1] == 0 &&
+      extents[0] != box.extent[2])
+    return;
   if (size > 0 && size == volume(box.extent) && !merges(extents, box.extent) &&
       !merges(box.extent, extents)) {
     throw Error(Exit::bad_input,

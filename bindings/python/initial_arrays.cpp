@@ -49,7 +49,7 @@ void InitialArrays::add_fixed(std::string name, py::handle array) {
   fixed_.push_back({std::move(name), memory_of(py::reinterpret_borrow<py::array>(array))});
 }
 
-std::string InitialArrays::why_overwritten() const {
+std::string InitialArrays::why_overwritten(bool may_go_on) const {
   std::vector<Place> places = fixed_;
   for (const Item& item : items_) places.push_back({item.name, memory_of(array_in(item.latest))});
   std::erase_if(overwritten(), [](const Begun& begun) { return begun.owner().is_none(); });
@@ -60,6 +60,7 @@ std::string InitialArrays::why_overwritten() const {
     return item != places.end() && begun.is_unchanged() ? &*item : nullptr;
   };
   for (const Begun& begun : overwritten()) {
+    if (may_go_on && !*begun.is_left) continue;
     const Place* item = is_spared(begun) ? user_of(begun) : nullptr;
     // An array that the program drops can only have come as that run's result.
     const auto is_result = [&](const Begun& other) {
@@ -103,16 +104,15 @@ std::int64_t InitialArrays::restore(bindings::Session& session) {
 }
 
 void InitialArrays::after_step(bindings::Session& session) {
-  if (++steps_ != kStepsToLeave || begun_.empty()) return;
-  const auto is_spared = [&](const Begun& begun) {
-    const auto is_there = [&](const Item& item) {
+  for (const Begun& begun : begun_) {
+    *begun.is_left = std::ranges::none_of(items_, [&](const Item& item) {
       return overlap(memory_of(array_in(item.latest)), begun.memory);
-    };
-    return std::ranges::none_of(items_, is_there) && begun.is_unchanged();
-  };
+    });
+  }
+  if (++steps_ != kStepsToLeave || begun_.empty()) return;
   std::uint64_t spared = 0;
   for (const Begun& begun : begun_) {
-    if (is_spared(begun)) spared |= begun.bit;
+    if (*begun.is_left && begun.is_unchanged()) spared |= begun.bit;
     if (begun.owner().is_none()) spared |= begun.bit << kDropped;
   }
   session.spared_initial_arrays() = *begun_[0].spared = spared;

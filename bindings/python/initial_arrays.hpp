@@ -26,8 +26,9 @@ class InitialArrays {
   /// Collective. Restores the run, and gives its steps done. Throws `Exit::bad_input` if the run
   /// is to start from an array that another's restore has overwritten.
   std::int64_t restore(bindings::Session& session);
-  /// That refusal, for this rank, or nothing.
-  [[nodiscard]] std::string why_overwritten() const;
+  /// That refusal, for this rank, or nothing. An array that is still the other run's result passes
+  /// if this one `may_go_on` from that.
+  [[nodiscard]] std::string why_overwritten(bool may_go_on = false) const;
   void after_step(bindings::Session& session);
   void clear() { items_.clear(); }
 
@@ -48,6 +49,7 @@ class InitialArrays {
     std::uint64_t bit = 0;
     /// Of its run: the bits of those that a run with no restart would have left to the program.
     std::shared_ptr<std::uint64_t> spared;
+    std::shared_ptr<bool> is_left = std::make_shared<bool>();  ///< By the steps of this start.
 
     [[nodiscard]] bool is_unchanged() const;
   };

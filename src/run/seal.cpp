@@ -34,8 +34,8 @@ std::string refusal(Seal::When when, bool is_ending, const std::string& name) {
       "since each checkpoint lacks it{}",
       name,
       when == Seal::When::end_step
-          ? ". If it begins a step, test whether the loop is over before it. After an error, call "
-            "neither end_here nor finish, and give the same command again"
+          ? ". If it begins a step, test whether the loop is over before it, and call end_here. "
+            "After an error, call neither end_here nor finish, and give the same command again"
           : "");
 }
 
@@ -59,6 +59,20 @@ void Seal::take_arrays(std::uint64_t arrays) {
     if ((arrays >> array % 64 & 1) != 0) add(true, array);
   }
   when_ = When::restore;
+}
+
+std::set<std::size_t> Seal::unchanged_bytes() const {
+  std::set<std::size_t> places;
+  for (const auto& [is_array, index, value] : checksums_) {
+    if (when_ && !is_array && checksum_of(false, index) == value) places.insert(index);
+  }
+  return places;
+}
+
+void Seal::narrow_to_images_and(const std::set<std::size_t>& bytes) {
+  std::erase_if(checksums_, [&](const Checksum& one) {
+    return !one.is_array && !(*bytes_)[one.index].image && !bytes.contains(one.index);
+  });
 }
 
 std::string Seal::why_broken(bool is_ending) const {

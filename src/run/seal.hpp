@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,10 @@ class Seal {
   /// At the restore of a record of 0.4, which lists the `arrays` that its cut has in mid-step. Each
   /// has a bit, by its number modulo 64.
   void take_arrays(std::uint64_t arrays);
+  /// Of the `Bytes`, by their places.
+  [[nodiscard]] std::set<std::size_t> unchanged_bytes() const;
+  /// Leaves out all plain `Bytes` but these.
+  void narrow_to_images_and(const std::set<std::size_t>& bytes);
   void lift() { when_.reset(); }
   [[nodiscard]] bool is_set() const { return when_.has_value(); }
   [[nodiscard]] bool is_of_restore() const { return when_ == When::restore; }

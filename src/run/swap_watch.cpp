@@ -52,12 +52,11 @@ void SwapWatch::after_step(bool before_checkpoint, std::span<const std::uint64_t
     before = std::move(now);
   }
   if (is_first) return;
-  if (++steps_ >= kFewestSteps && (before_checkpoint || std::has_single_bit(steps_)))
-    judge(before_checkpoint);
+  if (++steps_ >= kFewestSteps && (before_checkpoint || std::has_single_bit(steps_))) judge(false);
 }
 
 void SwapWatch::before_finish() {
-  if (awaits_save_) judge(true);
+  if (awaits_finish_) judge(true);
 }
 
 // A source or a boundary may touch the buffer whose turn it is not. So an array also rests if a
@@ -93,8 +92,8 @@ auto SwapWatch::patterns() const -> std::vector<Pattern> {
   return all;
 }
 
-void SwapWatch::judge(bool before_save) {
-  awaits_save_ = false;
+void SwapWatch::judge(bool is_final) {
+  awaits_finish_ = false;
   const std::uint64_t every_step = (std::uint64_t{1} << std::min(steps_, kMostSteps)) - 1;
   const auto changes = patterns();
   const auto is_periodic = [&](const Pattern& pattern) {
@@ -129,9 +128,9 @@ void SwapWatch::judge(bool before_save) {
     const bool half_frozen = array > 0 && (*state_)[array - 1].item == item &&
                              (steps ^ changes[array - 1].steps) == every_step;
     if (!is_periodic(changes[array]) && !takes_turns && !half_frozen) continue;
-    // An array that stands still and is not 0 may be a constant, so it must begin by the next save.
-    if (may_be_output && !before_save && std::ranges::count(changes, 0U, &Pattern::steps) > 0) {
-      awaits_save_ = true;
+    // An array that stands still and is not 0 may be a constant, so it must begin by the finish.
+    if (may_be_output && !is_final && std::ranges::count(changes, 0U, &Pattern::steps) > 0) {
+      awaits_finish_ = true;
       continue;
     }
     throw Error(Exit::bad_input,

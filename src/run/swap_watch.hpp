@@ -20,7 +20,7 @@ class SwapWatch {
   /// `Exit::bad_input` if an array changes only in every second or third step, or if one time
   /// level of a pair never does. `digests` are of the whole arrays, if the run takes any.
   void after_step(bool before_checkpoint, std::span<const std::uint64_t> digests);
-  /// Collective. Settles a judgement that has waited for a save.
+  /// Collective. Settles a judgement that has waited for that.
   void before_finish();
 
  private:
@@ -44,14 +44,14 @@ class SwapWatch {
   [[nodiscard]] Sample sample(std::size_t array) const;
   /// Collective. One for each array.
   [[nodiscard]] std::vector<Pattern> patterns() const;
-  void judge(bool before_save);
+  void judge(bool is_final);
 
   const comm::Communicator* comm_;
   State* state_;
   std::vector<Sample> last_samples_;
   std::vector<std::array<Change, kMostSteps>> changes_;  ///< The latest step is first.
   std::uint64_t steps_ = 0;
-  bool awaits_save_ = false;
+  bool awaits_finish_ = false;
 };
 
 }  // namespace sbx::run

@@ -37,7 +37,24 @@ def test_a_name_may_be_reused_or_copied_back(tmp_path: Path) -> None:
     check(LOOPS + """
     for loop in LOOPS:
         start(loop, "image = u / 2; image = 2 * image; stack[0] += image", "image")
+        start(loop, "image = +u; image *= 5; stack[0] += image * (u == 9)", "image")
         start(loop, "image = image + u; stack[0][...] = image", "image")""", tmp_path)
+
+
+def test_a_helper_may_reuse_its_parameter_and_hold_any_object(tmp_path: Path) -> None:
+    check("""
+    import weakref
+    class Settings(dict):
+        __slots__ = ()
+        __getattr__ = dict.__getitem__
+    def take(run, w, settings=Settings(), dead=weakref.proxy(np.zeros(1))):
+        w += 1
+        if w.max() > 2: w = -w
+        run.end_step()
+    with open_run("run", 9) as run:
+        run.protect_field("u", u, *where)
+        for n in range(run.restore(), 9): take(run, u)
+        run.finish()""", tmp_path)
 
 
 def test_the_watch_keeps_no_variable_alive(tmp_path: Path) -> None:
@@ -69,5 +86,13 @@ def test_solve_does_not_start_from_what_a_restore_has_overwritten(tmp_path: Path
             run.solve(**count(initial))
         assert np.all(initial == 9)
     start(10, True)
+    with open_run("first") as run, open_run("stage", 9) as stage:
+        result = np.zeros(u.shape)
+        run.protect_field("u", lambda: result, *where)
+        run.restore()
+        run.finish()
+        stage.protect_field("u", result, *where)
+        stage.solve(**count(result))
+    assert np.all(result == 19)
     for end, follows in (20, True), (30, False):
         assert "holds that run's checkpoint" in refusal(start, end, follows)""", tmp_path)

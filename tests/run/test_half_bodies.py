@@ -26,6 +26,28 @@ def test_a_term_after_end_step_is_refused_in_a_loop_that_ends_early(tmp_path: Pa
           tmp_path)
 
 
+def test_a_clock_may_be_set_before_the_test_but_no_term_be_skipped(tmp_path: Path) -> None:
+    check("""
+    def start(kind, kill):
+        u[...], value = 0, np.zeros(1)
+        with contextlib.suppress(Killed), open_run(kind) as run:
+            run.protect_field("u", u, *where)
+            protect_sum(run, kind, value)
+            for n in range(run.restore(), 100):
+                if kind == "clock": value[0] = n
+                if n == kill: raise Killed
+                if n == 7: break
+                u[...] += 1
+                if n == 2: run.save_next()
+                run.end_step()
+                if kind == "sum": value += 1
+            run.end_here()
+            run.finish()
+    for kind, wanted in ("clock", "no refusal"), ("sum", "sum has changed"):
+        start(kind, 5)
+        assert wanted in refusal(start, kind, None)""", tmp_path)
+
+
 def test_a_count_before_a_handled_error_is_not_saved(tmp_path: Path) -> None:
     check("""
     def start(end, bad_step):

@@ -28,6 +28,7 @@ MISTAKES = """
         refused("lie in the grid", log.append_field, 0, u, (11, 4, 4), where[1])
         refused("log", log.append_field, 0, u, where[0], ((0, 0, 0), u.shape))
         refused("has the shape [4, 4, 6]", log.append_field, 0, u.T, *where)
+        sbx.Stream(run, "vectors").append_field(0, u.reshape(-1, 2), *where)
         refused("has 16 values", log.append_field, 0, u[0], *where)
         refused("repeat it or miss it", log.append, 1, "x")
         run.begin(**count(u))

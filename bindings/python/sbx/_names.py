@@ -8,7 +8,7 @@ import itertools
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from types import CellType, CodeType, FunctionType, MemberDescriptorType, MethodType, ModuleType
-from typing import Any
+from typing import Any, TypeGuard
 
 import numpy as np
 
@@ -55,12 +55,26 @@ def items_of(container: Any) -> Iterator[Link]:
         yield functools.partial(get, key)
 
 
+def attributes_of(holder: Any) -> Any:
+    """Its `__dict__`, past any `__getattr__` or proxy."""
+    base: Any = type if issubclass(type(holder), type) else object
+    try:
+        return base.__getattribute__(holder, "__dict__")
+    except AttributeError:
+        return {}
+
+
+def is_array(value: object) -> TypeGuard[Any]:
+    """`isinstance` would ask a proxy for its class."""
+    return issubclass(type(value), np.ndarray)
+
+
 def attribute(name: str) -> Link:
     """It runs none of the program's code, as a property would."""
     def link(name: str, owner: Any) -> object:
         for holder in owner, *type(owner).__mro__:
-            if name in getattr(holder, "__dict__", ()):
-                found = vars(holder)[name]
+            if name in attributes_of(holder):
+                found = attributes_of(holder)[name]
                 return found.__get__(owner) if type(found) is MemberDescriptorType else found
         raise AttributeError(name)
     return functools.partial(link, name)
@@ -91,7 +105,7 @@ def links_of(value: Any, words: set[str]) -> Iterator[Link]:
     else:
         holders = value, *kind.__mro__
         yield from map(attribute, {name for holder in holders
-                                   for name in words.intersection(getattr(holder, "__dict__", ()))})
+                                   for name in words.intersection(attributes_of(holder))})
 
 
 def follow(value: object, path: Path) -> object:
@@ -109,7 +123,7 @@ def paths_to_arrays(functions: object, words: set[str]) -> list[tuple[Path, obje
         path, value = queue.popleft()
         for link in links_of(value, words):
             further = follow(value, (link,))
-            if isinstance(further, np.ndarray):
+            if is_array(further):
                 found.append(((*path, link), further))
             elif id(further) not in seen:
                 seen[id(further)] = further
@@ -128,8 +142,7 @@ def reach(root: object, words: set[str]) -> list[tuple[Path, object]]:
 
 def word_of(path: Path) -> str:
     """The name or key that it ends with, if it has one."""
-    last = path[-1]
-    return str(last.args[0]) if isinstance(last, functools.partial) else ""
+    return str(getattr(path[-1], "args", [""])[0])
 
 
 def with_bases(array: object) -> Iterator[object]:

@@ -69,6 +69,7 @@ class Item:
     name: str
     array: "weakref.ref[Any]"
     is_sum: bool
+    first_checksum: int
 
 
 @dataclass
@@ -76,17 +77,21 @@ class Names:
     """The ways in which one scope reached an item as it began."""
     item: Item
     paths: list[_names.Path]
-    updated: list[_names.Path]  # Those that the scope makes from themselves, as in `a = a + b`.
-    checksum: int
+    updated: list[_names.Path]  # All of a sum's. Of a field's, those as in `u = u + v`.
+    has_moved: bool = False  # One of those has, in some body.
+    checksum_when_left: int | None = None
 
     def have_left(self, variables: object) -> bool:
+        """Whether none has led to the array in two looks in a row, between which it stood still."""
         array: Any = self.item.array()
+        self.has_moved = self.has_moved or any(
+            replaces(_names.follow(variables, path), array) for path in self.updated)
         ends = [_names.follow(variables, path) for path in self.paths]
-        if not any(end is array for end in ends):
-            return any(replaces(end, array) for end in ends)
-        # The scope may use one name for other things, and sum through another.
-        return (any(replaces(_names.follow(variables, path), array) for path in self.updated)
-                and checksum_of(array) == self.checksum)
+        before, self.checksum_when_left = self.checksum_when_left, None
+        if any(end is array for end in ends) or not any(replaces(end, array) for end in ends):
+            return False
+        self.checksum_when_left = checksum_of(array)
+        return self.checksum_when_left == before
 
 
 def checksum_of(array: Any) -> int:
@@ -95,7 +100,7 @@ def checksum_of(array: Any) -> int:
 
 def replaces(new: object, old: Any) -> bool:
     """A program may swap protected arrays, or copy the new one into the old."""
-    return (isinstance(new, np.ndarray) and new.shape == old.shape
+    return (new is not old and _names.is_array(new) and new.shape == old.shape
             and not any(np.may_share_memory(new, each) for each in list(PROTECTED.values()))
             and not np.all((new.astype(old.dtype) == old) | (old != old)))
 
@@ -109,7 +114,7 @@ class Watch:
 
     def add(self, name: str, array: Any, is_sum: bool) -> None:
         PROTECTED[id(array)] = array
-        self.items.append(Item(name, weakref.ref(array), is_sum))
+        self.items.append(Item(name, weakref.ref(array), is_sum, checksum_of(array)))
 
     def find_names(self, variables: SimpleNamespace, code: CodeType | None) -> Iterator[Names]:
         words = _names.words_in(code) if code else set()
@@ -117,9 +122,9 @@ class Watch:
         reached = _names.reach(variables, {*words, *vars(variables), "__call__"})
         for item in self.items:
             paths = [path for path, end in reached if end is item.array()]
-            updated = [path for path in paths if item.is_sum and bound.get(_names.word_of(path))]
+            updated = [path for path in paths if item.is_sum or bound.get(_names.word_of(path))]
             if paths:
-                yield Names(item, paths, updated, checksum_of(item.array()) if updated else 0)
+                yield Names(item, paths, updated)
 
     def look(self, scope: Any) -> str:
         """Names an item that this scope has left since the first look at it, or nothing."""
@@ -130,3 +135,10 @@ class Watch:
         if code not in self.scopes:
             self.scopes[code] = list(self.find_names(variables, code))
         return next((one.item.name for one in self.scopes[code] if one.have_left(variables)), "")
+
+    def look_back(self) -> str:
+        """After the loop, names an item that has lost a name and has never changed, or nothing. One
+        that has changed is updated through another name."""
+        moved = (one.item for names in self.scopes.values() for one in names if one.has_moved)
+        return next((item.name for item in moved
+                     if checksum_of(item.array()) == item.first_checksum), "")

@@ -46,6 +46,8 @@ A model that tested the rule found more cases:
 | `scratch_loop_on_end_step_blocks_resume` | A run with no solver is known by its last state |
 | `corrected_unsaved_run_keeps_old_image`, `store_of_0_5_after_unsaved_run_refused` | A run that saves nothing counts as a scratch run |
 | `independent_teams_refused_on_fewer_ranks` | Such teams may deal their shots anew on other ranks |
+| `window_with_image_takes_leader_back`, `windows_after_extended_run_wrong`, `window_alone_starts_over` | A window that started over took its leader back in mid-loop, up to 220% off. Runs in turn are now refused, unless they follow a partner back |
+| `stopped_extension_raised_again_refused` | A higher last step counts as an extension |
 | `erased_shot_is_started_over`, `end_step_survey_fails_once_a_shot` | Each later shot would end a job to start over, so the first is refused until it is declared independent |
 
 Three of its wrong answers remain: `both_extended_keeps_old_image`, `added_shot_misses_the_stack` and `extended_run_of_0_5_keeps_old_image`. To count those as changes would ask every survey with images for the declaration when it grows. That is untried.

@@ -1,6 +1,7 @@
 // The part of a run that holds what its body has made to the runs that came before it.
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <functional>
 #include <random>
 
@@ -90,6 +91,11 @@ void Run::Impl::note_end_for_later_runs(const run::Loss& loss) {
   earlier_runs_.note_end(std::move(ended));
 }
 
+// Such a run cannot go back by itself as it begins: its partners may be in mid-loop.
+bool Run::Impl::has_taken_turns() const {
+  return std::ranges::any_of(open_.cut().links, &checkpoint::Link::has_alternated);
+}
+
 // To start over is right whether or not the body has used the changed run. The user is asked where
 // that cannot be done, would lose saved steps, or might happen at every start.
 auto Run::Impl::compare_earlier_runs(const std::optional<run::CheckRecord>& stored) -> Doubt {
@@ -106,8 +112,10 @@ auto Run::Impl::compare_earlier_runs(const std::optional<run::CheckRecord>& stor
     leeway.has_derived_results = kept.has_results() || !kept.array_steps()->empty();
   if (bytes_.empty() && !leeway.has_derived_results) return {};
   const bool is_continued = resumed_.was_finished && has_steps_left();
-  const auto change =
-      earlier_runs_.first_change(is_continued || options_.steps != stored->identity.budget_steps);
+  const std::int64_t old_end = stored->program.inputs.value_or(run::InputSummaries{}).last_step;
+  const bool has_later_end = driver_ == run::Driver::sbx && old_end > 0 && last_step_ > old_end;
+  const auto change = earlier_runs_.first_change(
+      is_continued || options_.steps != stored->identity.budget_steps || has_later_end);
   using enum run::EarlierRuns::Change::Kind;
   // Independent teams deal their shots anew when the job has other ranks.
   const bool is_dealt_anew =
@@ -123,12 +131,14 @@ auto Run::Impl::compare_earlier_runs(const std::optional<run::CheckRecord>& stor
   const bool ends_job = driver_ != run::Driver::sbx && !bytes_.empty();
   const bool may_repeat =
       (change->kind != other_steps || ends_job) && !is_first_correction && !follows_new_noise();
-  const bool must_anyway =
-      is_of_lost_outer_pass(*stored) || !dependencies_.why_stale(leeway).empty();
+  // It goes back for a cause of its own.
+  if (is_of_lost_outer_pass(*stored) ||
+      comm_.any(open_.is_behind() || !dependencies_.why_stale(leeway).empty()))
+    return {};
   return {fmt::format("its body may have used results of {}, which are new to it. If it uses none "
                       "of other runs, call run.independent(), or set SBX_INDEPENDENT_RUNS=1",
                       change->folder),
-          comm_.all(must_anyway || (!is_continued && !may_repeat && !has_erased_input()))};
+          comm_.all(!is_continued && !may_repeat && !has_erased_input() && !has_taken_turns())};
 }
 
 void Run::Impl::settle_doubt(const Doubt& doubt) {

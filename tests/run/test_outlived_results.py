@@ -297,6 +297,23 @@ def test_a_mere_doubt_starts_no_reader_of_erased_frames_over(tmp_path: Path) -> 
     assert "run.independent()" in folders.start(program, tmp_path, 2, code=64).stderr
 
 
+def test_a_window_does_not_start_over_by_itself(tmp_path: Path) -> None:
+    program = SWAP + """
+    with sbx.exit_on_error(), open_run("first", int(words[0])) as run:
+        run.solve(**swapping(run, u.copy()))
+    with sbx.exit_on_error(), open_run("long", 4) as long:
+        long.protect_field("u", u, *where)
+        for window in range(max(long.begin(**count(u)) - 1, 0) // 2, 2):
+            with open_run(f"window{window}", 2, compress="off") as short:
+                short.protect_image("image", image, *where)
+                turns = sbx.Turns(long, short)
+                short.solve(**swapping(short, v), after_step=lambda n: long.step())
+        long.finish()"""
+    folders.start(program, tmp_path, 1)
+    refusal = folders.start(program, tmp_path, 2, code=64).stderr
+    assert "run.independent()" in refusal and "starts over" not in refusal
+
+
 def old_stores(root: Path) -> list[dict[str, str]]:
     shutil.unpack_archive(OLD / "threshold.tar.xz", root)
     stores = [{"SBX_STORE": str(root / f"threshold/store-m{machine}")} for machine in (1, 0)]

@@ -114,6 +114,7 @@ void EarlierRuns::find(const comm::Communicator& comm, std::uint64_t store, std:
       for (std::size_t i = place; id == pass_id && i < own.size(); ++i) own[i].is_later = true;
     }
   }
+  for (EndedRun& one : own) one.is_later |= one.outer_store == store;
   // The ranks may have been in different teams. Each round adds one team's runs.
   for (std::set stores{store};;) {
     std::erase_if(own, [&](const EndedRun& one) { return stores.contains(one.store); });

@@ -14,7 +14,13 @@ std::uint64_t key_of_folder(const std::string& folder) {
   return base::checksum(std::as_bytes(std::span(folder)));
 }
 
-std::string find_by_key(const Store& archive, std::uint64_t run, std::uint64_t key) {
+std::string find_by_key(const Store& archive, std::uint64_t run, const Incarnation& marked,
+                        std::uint64_t key) {
+  for (const std::string& name : archive.files().list(archive.root() / kEarlierFolder)) {
+    const Path place = Path(kEarlierFolder) / name;
+    const auto mark = Store(archive.files(), archive.root() / place).inventory().mark;
+    if (mark && mark->saved.incarnation == marked) return place;
+  }
   const Store aside(archive.files(), place_aside(archive.root(), key));
   return aside.inventory().holds_run(run) ? place_aside({}, key) : Path();
 }

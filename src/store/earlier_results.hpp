@@ -15,7 +15,8 @@ std::uint64_t key_of_folder(const std::string& folder);
 void set_aside(const Store& archive, const BranchFiles& result, std::uint64_t key);
 /// Where that `Incarnation::run` lies, relative to `archive`. Empty if it was not set aside.
 std::string find_set_aside(const Store& archive, std::uint64_t run);
-/// The same for a run that was set aside under this key.
-std::string find_by_key(const Store& archive, std::uint64_t run, std::uint64_t key);
+/// The same for a folder: where the start that has `marked` it has saved, or else under its key.
+std::string find_by_key(const Store& archive, std::uint64_t run, const Incarnation& marked,
+                        std::uint64_t key);
 
 }  // namespace sbx::checkpoint

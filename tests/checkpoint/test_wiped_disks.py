@@ -299,7 +299,9 @@ def test_so_does_a_copy_with_its_stores_inside(tmp_path: Path) -> None:
     extend("shot", 10)
     shutil.copytree(tmp_path / "shot", tmp_path / "longer")
     extend("longer", 40)
-    for folder, held, steps in ("shot", 10, 20), ("longer", 40, 40), ("shot", 20, 20):
+    for folder, held, steps in ("shot", 10, 20), ("longer", 40, 40), ("moved", 20, 20):
+        if folder == "moved":
+            (tmp_path / "shot").rename(tmp_path / folder)
         for store in tmp_path.glob(f"{folder}/store-*"):
             shutil.rmtree(store)
         assert f"checkpoint of step {held}" in extend(folder, steps)

@@ -30,8 +30,9 @@ class HeldState {
     if (parked_.size() == 1) {
       state.load(read());
     } else {
-      state.for_each([&](auto values, std::size_t array) {
-        parked_.at(array).read(std::as_writable_bytes(values));
+      std::size_t next = 0;  // The constants have none.
+      state.for_each([&](auto values, std::size_t /*array*/) {
+        parked_.at(next++).read(std::as_writable_bytes(values));
       });
     }
     drop();

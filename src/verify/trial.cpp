@@ -76,10 +76,6 @@ void Trial::outlast_disk(const std::function<void()>& work) const {
 
 void Trial::load_rest() const {
   state().set_zero();
-  load_constants();
-}
-
-void Trial::load_constants() const {
   const StateCopy& start = subject_.initial != nullptr ? *subject_.initial : real_;
   for (std::size_t array = 0; array < state().size(); ++array) {
     if (state()[array].constant) start.put_back(array);

@@ -105,7 +105,6 @@ class Trial {
   void load_real_state() const { real_.put_back(); }
   /// All but the constants become 0. Those are as at the start, since some step may change them.
   void load_rest() const;
-  void load_constants() const;
   /// Adds white noise of `amplitude * sizes`. Each `seed` names another.
   void add_probe(std::span<const double> sizes, double amplitude, std::uint64_t seed = 1) const;
 

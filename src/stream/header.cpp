@@ -87,7 +87,7 @@ std::string Header::name_of(const Frame& frame, const std::string& stream,
                             std::int64_t steps) const {
   const std::string shape =
       frame.kind == Share::Kind::once
-          ? std::to_string(steps)
+          ? std::to_string(comm_->all_reduce(steps, MPI_MAX))
           : fmt::format("{}x{}", fmt::join(frame.region.grid, "x"), frame.region.value_bytes);
   return fmt::format("sbx.header.{}.{}.{}", &frame - frames_.data(), shape, stream);
 }

@@ -33,6 +33,7 @@ class Header {
     Buffer bytes{};
   };
 
+  /// Both are collective.
   [[nodiscard]] Region line_of(std::int64_t own_bytes) const;
   [[nodiscard]] std::string name_of(const Frame& frame, const std::string& stream,
                                     std::int64_t steps) const;

@@ -67,7 +67,7 @@ def test_so_does_a_leader_for_a_window_that_it_skips(tmp_path: Path) -> None:
 
 # The inner runs' source magnifies the outer one's noise. Takes the step after which it leaves.
 MISFITS = SWAP + """
-    with sbx.exit_on_error(), open_run("outer", compress="always", tolerance=0.03) as outer:
+    with sbx.exit_on_error(), open_run("outer", compress="always", tolerance=1e-3) as outer:
         solver = swapping(outer, u)
         observed = u.copy()
         def body(n):

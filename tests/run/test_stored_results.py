@@ -130,14 +130,14 @@ def test_nor_between_the_loop_and_finish(tmp_path: Path) -> None:
 
 def test_a_window_s_header_has_the_field_that_it_began_with(tmp_path: Path) -> None:
     windows = """
-    with sbx.exit_on_error(), open_run("long", 40) as long:
+    with sbx.exit_on_error(), open_run("long", int(words[0])) as long:
         long.protect_field("u", u, *where)
-        for window in range(max(long.begin(**count(u)) - 1, 0) // 20, 2):
+        for window in range(max(long.begin(**count(u)) - 1, 0) // 20, int(words[0]) // 20):
             with open_run(f"window{window}", 20) as short:
                 v[...] = u
                 short.protect_field("v", v, *where)
                 movie = sbx.Stream(short, "movie")
-                movie.append(movie.HEADER, "x" * int(v.max()))
+                movie.append(movie.HEADER, "x" * int(v.max()) + words[0])
                 movie.append_field(movie.HEADER, v, *where)
                 movie.append_parts(movie.HEADER, v.astype(np.uint8).tobytes())
                 turns = sbx.Turns(long, short)
@@ -145,6 +145,8 @@ def test_a_window_s_header_has_the_field_that_it_began_with(tmp_path: Path) -> N
         long.finish()"""
     first = np.full(192, 20.0)
     for machines in 2, 3:
-        folders.start(windows, tmp_path, machines=machines)
+        folders.start(windows, tmp_path, 40, machines=machines)
         movie = (tmp_path / "window1/movie").read_bytes()
-        assert movie == b"x" * 20 + first.tobytes() + first.astype(np.uint8).tobytes()
+        assert movie == b"x" * 20 + b"40" + first.tobytes() + first.astype(np.uint8).tobytes()
+    folders.start(windows, tmp_path, 60)
+    assert (tmp_path / "window1/movie").read_bytes().lstrip(b"x").startswith(b"60")

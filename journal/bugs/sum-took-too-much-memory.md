@@ -18,4 +18,8 @@ Eight slabs for each coded array, in place of four, gained nothing. Waiting unti
 
 **Test.** `test_the_sums_of_a_solver_with_a_filter_take_under_two_states`.
 
-**Cost.** Small ranks with lossless saves have little left for histories. In 140 steps with their checks, the plain solver sent 6.9 times fewer bytes than raw, for 8.2. The script now takes 1.41 times raw's memory.
+**Cost.** Small ranks with lossless saves have little left for histories. In 140 steps with their checks, the plain solver sends 12.8 times fewer bytes than raw, where 0.5 sent 14.5. Before [the cap's fix](standing-wave-passed-the-cap.md) that was 6.9.
+
+**Now.** The script takes 1.41 and 1.44 times raw's memory in two runs, with its saves within a twin. The plain solver takes 1.39. `sbx-wave` with lossless saves takes 1.28. A save within an audit was not measured.
+
+The test state's new parking first forgot that constants have no copy, and threw. `search_test` showed that.

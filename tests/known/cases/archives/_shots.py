@@ -9,38 +9,30 @@ if "SBX_INCARNATION" not in os.environ:
     os.environ.update(SBX_MACHINE=f"m{world.rank}", SBX_STORE=f"stores/s{world.rank}")
 import sbx
 if "reads_model" in given:
-    Path("reading").touch()
-    time.sleep(60)
+    Path("reading").touch(); time.sleep(60)
 teams, steps = number("teams", 1), number("steps", 40)
 side = world.rank * teams // world.size
-if teams > 1:
-    sbx.join_job(world, "independent")
+if teams > 1: sbx.join_job(world, "independent")
 comm = world.Split(side) if teams > 1 else world
 first, end = 12 * comm.rank // comm.size, 12 * (comm.rank + 1) // comm.size
 where = (12, 8, 8), ((first, 0, 0), (end - first, 8, 8))
 with sbx.exit_on_error():
     for shot in range(number("shots", 2))[side::teams]:
         out = Path(f"out/shot{shot}")
-        if comm.bcast((out / "done").exists()):
-            continue
+        if comm.bcast((out / "done").exists()): continue
         u = np.zeros(where[1][1])
         with sbx.Run(comm, steps=steps, compress="lossless", progress=False, checkpoint_folder=out, checkpoint_every_steps=10,
                      checkpoint_archive=f"shared/shot{shot}", checkpoint_fingerprint=f"shot{shot}") as run:
-            run.protect_field("u", u, *where)
-            run.no_inputs()
+            run.protect_field("u", u, *where); run.no_inputs()
             frames = sbx.Series(run, "frames", u.dtype, *where)
             began = run.begin(sources=lambda n: [1.0 + shot], advance=lambda s: np.add(u, s[0], out=u), energy=lambda: float(np.sum(u * u)))
-            if comm.rank == 0:
-                print("began", shot, began, flush=True)
+            if comm.rank == 0: print("began", shot, began, flush=True)
             while run.step():
-                if run.steps_done() % 4 == 0:
-                    frames.append(run.steps_done(), u)
-                if shot == number("stops_in", -1) and run.steps_done() == 5:
-                    os.kill(os.getpid(), signal.SIGUSR1)
+                if run.steps_done() % 4 == 0: frames.append(run.steps_done(), u)
+                if shot == number("stops_in", -1) and run.steps_done() == 5: os.kill(os.getpid(), signal.SIGUSR1)
                 time.sleep(number("ms", 10) / 1000)
             run.finish()
             assert (u == steps * (1 + shot)).all() and (frames.read(4) == 4 * (1 + shot)).all(), "WRONG"
             run.keep("late", -u, *where)
         comm.Barrier()
-        if comm.rank == 0:
-            (out / "done").touch()
+        if comm.rank == 0: (out / "done").touch()

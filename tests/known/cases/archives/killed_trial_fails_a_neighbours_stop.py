@@ -1,0 +1,20 @@
+"""With no SBX_STORE, a trial with an archive is killed. Its archive's disk is then taken away. Another job, in a folder beside it and with an
+archive of its own, reaches its wall-time limit, and must give 75. In the control the trial's archive stays.
+"""
+from _site import *
+
+words = lambda out, *more: list(map(str, [*MPIRUN, "-n", 1, *wave("compress=off", "checkpoint_every_steps=100", "checkpoint_copies=1", "steps=1000000", *more, out=out)]))
+sh("mkdir tape; mount -t tmpfs -o ro none tape; mount -t tmpfs none tape")
+for _ in range(2):
+    atexit.register(call, "umount", "-l", work / "tape")
+trial = subprocess.Popen(words("trial", "archive=tape/trial"), stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+while not events("trial", "checkpoint_archived") and trial.poll() is None:
+    time.sleep(0.05)
+for pid in call("pgrep", "-P", trial.pid)[1].split():
+    os.kill(int(pid), signal.SIGKILL)
+trial.wait()
+if not CONTROL:
+    sh("umount tape")
+code, log = call(*words("out", "archive=archive", "wall_time_limit_s=6"))
+print(log[-600:])
+verdict(code == 75, f"the other job's stop gave {code}")

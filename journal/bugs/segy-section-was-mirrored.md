@@ -6,6 +6,6 @@ Scripts: `segy_model_from_the_east_is_mirrored`, found by a model that tested th
 
 **Cause.** Only the distances between its coordinates were used.
 
-**Fix.** With no line numbers, an axis that runs mainly against the map's is turned round.
+**Fix.** With no line numbers, an axis is turned round if its coordinate falls. The first version did that only if it fell faster than the other one (`segy_section_from_the_north_is_mirrored`, found by a model that tested it).
 
 **Test.** `test_a_section_with_no_numbers_goes_by_its_coordinates`.

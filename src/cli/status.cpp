@@ -165,20 +165,24 @@ void add_node(const launch::Votes& votes, bool node_alive, Json& status) {
   if (!sample.awaited.empty()) status["awaited_ranks"] = sample.awaited;
 }
 
-/// The store's votes are then of an earlier job.
-bool was_started_without_nodes(const fs::path& run) {
-  bool has_no_vote = false;
+/// Whether a run has been started with no nodes since they were written.
+bool are_votes_outdated(const fs::path& store, const fs::path& run) {
+  const std::chrono::duration<double> written =
+      std::chrono::file_clock::to_sys(fs::last_write_time(store / launch::kVoteFileName))
+          .time_since_epoch();
+  bool is_later = false;
   for (const Json& event : events_of(run, kWholeLog)) {
-    if (event["event"] == "run_started") has_no_vote = event.value("vote", Json()) == 0;
+    if (event["event"] == "run_started")
+      is_later = event.value("vote", Json()) == 0 && number_in(event, "time") > written.count();
   }
-  return has_no_vote;
+  return is_later;
 }
 
 Json status_of(const fs::path& store) {
   Json status{{"store", store.string()}, {"state", "no node"}};
   const auto [votes, node_alive] = launch::inspect_votes(store);
   const fs::path run = latest_run(store);
-  if (votes && (node_alive || !was_started_without_nodes(run)))
+  if (votes && (node_alive || !are_votes_outdated(store, run)))
     add_node(*votes, node_alive, status);
   add_folder(run, status);
   add_events(run, status);

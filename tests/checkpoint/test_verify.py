@@ -113,6 +113,9 @@ def test_status_forgets_the_nodes_of_an_earlier_job(site: Path) -> None:
     solver.solve(site / "run.toml", site / "shot", [1], [site / "stores/machine0"], steps=20,
                  checkpoint_copies=1)
     assert sbx("status", "stores")[0]["state"] == "no node"
+    subprocess.run(["sbx", "run", "--machines=1", "--ranks=1", "--store=stores", "--", "sbx-wave",
+                    "missing.toml", "--out=shot"], stdin=subprocess.DEVNULL)
+    assert sbx("status", "stores")[0]["state"] == "failed"
 
 
 def test_the_roster_of_a_machine_that_has_left_does_not_count(site: Path) -> None:

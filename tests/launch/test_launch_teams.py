@@ -104,13 +104,14 @@ def test_a_stopped_wave_model_keeps_its_code(tmp_path: Path, attempt: int) -> No
 
 
 @pytest.mark.parametrize("is_blocked, code", [(False, 75), (True, 70)])
+@pytest.mark.parametrize("archives", ["archives", ""])
 def test_a_programs_own_abort_waits_for_the_test(tmp_path: Path, is_blocked: bool,
-                                                 code: int) -> None:
+                                                 code: int, archives: str) -> None:
     leave_unarchived(tmp_path, PLAIN)
     if is_blocked:
         (tmp_path / "shared1").touch()
     patient = ["env", "SBX_STOP_PATIENCE_S=600", *PLAIN]
-    with started(tmp_path, patient, "joins archives skips aborts") as job:
+    with started(tmp_path, patient, f"joins {archives} skips aborts") as job:
         assert job.end() == code
     assert is_blocked or has_checkpoint(tmp_path / "shared1")
 

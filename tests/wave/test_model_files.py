@@ -229,7 +229,7 @@ def test_a_section_with_no_numbers_goes_by_its_coordinates(tmp_path: Path, way: 
     data = bytearray(b"\x40" * 3200 + bytes(400))
     data[3216:3226] = np.array([15000, 0, 20, 0, 5], ">i2").tobytes()
     for i in range(17)[::way]:
-        data += bytes(180) + (20 * i).to_bytes(4, "big") + bytes(56)
+        data += bytes(180) + struct.pack(">ii", 12 * i, 16 * i) + bytes(52)
         data += np.full(20, 1500 + i, ">f4").tobytes()
     (tmp_path / "vp.sgy").write_bytes(data)
     run = write_run(tmp_path, {**KEYS, "grid": [17, 1, 20], "steps": 1, "sources": [],

@@ -229,7 +229,8 @@ def test_snapshots_of_another_problem_are_set_aside(tmp_path: Path) -> None:
     out = solve(run, tmp_path / "out", [2], stores_in(tmp_path, "a"), dt_s=0.001,
                 snapshot_every_steps=60)
     others = {name: (out / name).read_bytes()
-              for name in ("state_60.npy", "state_120.npy", "summary.json")}
+              for name in ("state_60.npy", "state_120.npy", "summary.json", "traces.npy",
+                           "traces.sgy")}
     solve(run, out, [2], stores_in(tmp_path, "b"))
     assert_same_results(out, solve(run, tmp_path / "truth", [2]))
     assert {path.name: path.read_bytes() for path in (out / "superseded").iterdir()} == others

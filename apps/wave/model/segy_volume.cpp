@@ -257,12 +257,14 @@ class SegyVolume {
     return place_m(corners_[1 + axis], byte) - place_m(corners_[0], byte);
   }
 
-  /// Turns an axis round if it runs mainly against the map's axis of that name.
+  /// Turns an axis round if the map's coordinate of that name falls along it. A section may have
+  /// only the other.
   void orient_unnumbered(int axis) {
     const int byte = coordinate_byte();
     if (byte == 0 || lines_[axis].step != 0) return;
-    const auto side = side_m(axis, byte) / (axis == 0 ? 1.0 : std::complex(0.0, 1.0));
-    lines_[axis].is_backwards = -side.real() > std::abs(side.imag());
+    const std::array side{side_m(axis, byte).real(), side_m(axis, byte).imag()};
+    const bool has_only_other = side[axis] == 0 && lines_[1 - axis].count == 1;
+    lines_[axis].is_backwards = side[has_only_other ? 1 - axis : axis] < 0;
     corners_ = {corner(0, 0), corner(1, 0), corner(0, 1)};
   }
 

@@ -1,0 +1,40 @@
+# The tests that the fixes of 0.6 changed
+
+A model that had written none of these changes judged them. Those that it calls weaker have yet to be restored.
+
+## From 5bc20605 to 691f3c36
+
+Tests that only gained cases, and the CMake lists, lose nothing.
+
+| Test | Verdict |
+| --- | --- |
+| `FftWithAFarRank.EndsEachLossyStepBeforeAFarRankHasJoinedItsSums`, deleted | The old one was right. **Its property is given up** for the cap, with no replacement. The journal records that cost, unmeasured. |
+| `CappedLink` in strip_test | Follows the removed forecast. Stricter in settling (2 steps for 38), but it is now handed the rms. So `KeepThatCapWhileTheFieldFadesOrSwings` is **weaker**; test_history's new standing wave covers the measuring, for the FFT operator. |
+| `Strips.StayLossyWhereRoundOffTakesSomeOfThatCap` | The old lossless step 0 was the forecast's. As strict. |
+| test_layers | Drops a deleted header. As strict. |
+| `AtScale.AJobStartsAndResumesThoughAFewMachinesAreDown` | The old short wait was unsafe. **Timing changed**: `--wait` is cut to 20 s to keep the limit of 30 s. As strict on contacts; a start with defaults now takes the whole wait. |
+| `Detection.NodesThatComeLateToAFirstStart...` | The same, with 40 s. The limit on contacts is unchanged. |
+| `Voting.ASpareReplacesAMemberThatIsDownAtTheFirstStart` | Follows that fix, and pins the default wait within the same 10 s. As strict. |
+| c_tasks_test, fortran_data_checks | Only add a call of `independent`. As strict, but neither tests its effect. |
+| identity_test, membrane.cpp | Not wrong for 0.5. Nonlinear clients now declare inputs, which the changelog orders. The assertions are the same. |
+| record_test | Follows format 14, with more values that are not 0. Older formats are untouched. As strict. |
+| test_handed_bytes, two tests | The old ones were right for 0.5. **Eased** by `SBX_INDEPENDENT_RUNS=1`, an upgrade step in the changelog. These programs are no longer run without it. |
+| test_provenance, `test_neither_is_compared...` | The old one was wrong: it accepted a changed input. Stricter. |
+| test_stored_results, other output steps | The old one was wrong: a fingerprint let a mixed sum through. Stricter, with its new partner. |
+| test_stored_results, extension and window's header | Stricter. |
+| test_outlived_results, inner run with new noise | Stricter on values and on starting over once. The edit is now refused at the second inner run; **an edit at the first is no longer tested**. |
+| The same, tolerance 0.03 to 1e-3 in 3cd39d48 | **The commit gives no reason.** I ran both tests' starts on 691f3c36 at each value, once, and all passed. |
+| `test_a_later_stage_follows...`, `test_a_stage_that_may_start_over_for_ever...` | One more route, and the same assertions. The forward run is now replaced in its folder, so **a forward run in a new folder is no longer covered here**; the new `STACK` test expects 64 for such a one. |
+| `test_a_later_shot_does_not` | **Weaker.** The old program kept its later shot with no declaration. The new ones keep only their own field, or call `independent`. It follows the changelog's upgrade step. |
+| test_marks, test_wiped_disks, test_wave_survey, test_stream_refusals, python_input_checks, team_client, simulation/job | Only more assertions or options. As strict or stricter. |
+
+## From cd5871bb to 5bc20605
+
+| Test | Verdict |
+| --- | --- |
+| moved_restart_test, 200/105 to 212/117 | The old limits were right for the old code. Looser by exactly the twelve test steps that the bead's fix costs and records. Sound. |
+| checks_test's call count | Loosened in 8f7d31b8 and restored in 5c02fac2. The file is the same as at cd5871bb. |
+| `Strips.RoundALoudField...` | The same limits, on one more step. **The workload is easier**: a constant 4400 for 3900 then 3300, and the rms is handed in. Restore the fall, since no other of the changed tests checks the charge across one. |
+| test_model_signs | The old one presumed what files did not say. Stricter against wrong models, and still compares the traces' bytes. **Weaker on accepting sound files**: about a dozen now need a key, as models.md says. |
+| test_surveys, `positions="nearest"` | **The old one was right, and the new one avoids an open bug**: exported traces differ from the written ones at default positions. `exported_traces_lack_the_near_field` is expected to fail and is in the README, but with `race = true`. By rule 5 this is a changed workload, and no fix. |
+| test_promise's estimate | The old lower limits (0.7, 0.8) were wrong, and 1 is stricter. The upper ones are looser, but the bands are no wider: 2.1 for 2.14, and 1.55 for 1.56. **`faint` alone is wider**, at 2.6, with its reason given. |

@@ -17,3 +17,6 @@ Script: `own_abort_gives_75_before_other_team_saves`. Found by a model that test
 None of those was built. A statically linked MPI, and a library that is loaded after `join_job`, are not reached.
 
 **Test.** `test_a_programs_own_abort_waits_for_the_test` and `test_its_abort_still_ends_a_rank_that_waits_for_the_stopped`.
+
+**Found by a model that tested the fix.** A team with no archive still aborted at once, since a slow team had not yet told of its own (`abort_of_a_team_with_no_archive_gives_75`). Every abort with 75 during a stop now waits, and the same test has that case.
+A pointer to `MPI_Abort` that was copied before `join_job` is not diverted. `abort_by_rank_0_alone_fails_a_sound_stop` is open: the wait needs every rank.

@@ -192,7 +192,9 @@ def test_a_run_outranks_a_shorter_trial_with_more_starts(runs: Path, out: Path, 
     stores = [store.rename(tmp_path / store.name.removeprefix("store-")) for store in stores]
     mixed = solver.start(runs / "run.toml", out, [1] * len(stores), stores, steps=45, **archive)
     assert "resuming from the checkpoint of step 45" in solver.wait(mixed)
-    assert sbx("verify", *(archive.values() or [*stores, out]))["checkpoints"][0]["step"] == 45
+    found = sbx("verify", *(archive.values() or [*stores, out]))
+    steps_held = [run["checkpoints"][0]["step"] for run in found.get("runs", [found])]
+    assert steps_held == ([45, 15] if archive else [45])  # The archive has set the trial aside.
 
 
 @pytest.mark.parametrize("newest_is_lost", [False, True])

@@ -113,8 +113,8 @@ def test_status_forgets_the_nodes_of_an_earlier_job(site: Path) -> None:
     solver.solve(site / "run.toml", site / "shot", [1], [site / "stores/machine0"], steps=20,
                  checkpoint_copies=1)
     assert sbx("status", "stores")[0]["state"] == "no node"
-    subprocess.run(["sbx", "run", "--machines=1", "--ranks=1", "--store=stores", "--", "sbx-wave",
-                    "missing.toml", "--out=shot"], stdin=subprocess.DEVNULL)
+    subprocess.run(["sbx", "run", "--machines=1", "--ranks=1", "--store=stores", "--max-failures=1",
+                    "--", "false"], stdin=subprocess.DEVNULL)
     assert sbx("status", "stores")[0]["state"] == "failed"
 
 

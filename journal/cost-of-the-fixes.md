@@ -16,6 +16,20 @@
 That is all the fixes together. [The sum of steps](summing-every-step.md) and [exact positions](exact-positions-by-default.md) have their own figures, from a busy host.
 Both commits pass the memory factor of 1.5 on these small ranks. `lab_pencils` has not been timed.
 
+## After the later fixes
+
+The same benchmark, three turns each. Since a0708834, each lossy use waits for the sum of its field's size, which also takes the forecast's margin out of the bytes.
+
+| | cd5871bb | fd5785ec |
+| --- | --- | --- |
+| Step, ms | 6.60, 6.45, 6.06 | 8.86, 9.62, 9.58 |
+| p99 step, ms | 15.0, 14.1, 14.5 | 16.1, 16.7, 16.5 |
+| Bits a value | 0.79 | 0.79 |
+| Memory over raw's | 1.54, 1.62, 1.64 | 1.69, 1.68, 1.68 |
+| Error, as a share of its limit | 0.84 | 0.67 |
+
+That wait has not been timed on many machines. A first start with a member down now waits 120 s, where it waited 20.
+
 ## A long run with faults
 
 A model ran `sbx-wave` at a0708834 for 50,000 steps in float64, on a basin of 32^3 cells, with two machines and three spares. It killed three ranks and two nodes.

@@ -184,7 +184,7 @@ def test_an_archive_whose_mark_is_ahead_is_sound(site: Path) -> None:
     shutil.copytree("out/archive", "behind")
     solver.solve(site / "run.toml", site / "out", [1, 1], steps=30,
                  archive=str(site / "out/archive"))
-    shutil.copy(next(site.glob("out/archive/**/mark")), next(site.glob("behind/**/mark")))
+    shutil.copy(next(site.glob("out/archive/*/*/mark")), next(site.glob("behind/**/mark")))
     assert [one["archived"] for one in sbx("verify", "behind")["checkpoints"]] == [False, True]
 
 

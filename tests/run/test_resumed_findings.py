@@ -3,7 +3,7 @@ from pathlib import Path
 
 from tests.checkpoint.folders import start
 
-# Takes the solver's form, `compress`, and the step at which the run is dropped. Prints its calls.
+# Takes the solver's form, `compress`, and the step at which the run is stopped. Prints its calls.
 PROGRAM = """
     form, compress, last = words
     u[...], lines, calls = np.random.default_rng(0).normal(size=u.shape), np.zeros((12, 2, 4)), []
@@ -19,21 +19,21 @@ PROGRAM = """
             back.exchange(np.roll(lines, 1, 0), u)
         run.begin(**{"advance" if form == "advance" else "step": step},
                   energy=lambda: float(np.sum(u * u)))
-        while run.steps_done() != int(last) and (run.step() or not run.audit(np.inf)):
-            pass
-        if int(last) < 0:
-            run.finish()
-            assert (run.statistics().error_estimate > 0) == (compress == "always")
+        while run.step() or not run.audit(np.inf):
+            if run.steps_done() == int(last):
+                os.kill(os.getpid(), signal.SIGUSR1)
+        run.finish()
+        assert (run.statistics().error_estimate > 0) == (compress == "always")
         if comm.rank == 0:
             print(len(calls))
         del there, back, run"""
 
 
 def test_an_exact_step_resumes_a_lossy_advance(tmp_path: Path) -> None:
-    start(PROGRAM, tmp_path, "advance", "always", 385)
-    assert "checkpoint of step 380" in start(PROGRAM, tmp_path, "step", "off", -1).stderr
+    start(PROGRAM, tmp_path, "advance", "always", 300, code=75)
+    assert "checkpoint of step 3" in start(PROGRAM, tmp_path, "step", "off", -1).stderr
 
 
 def test_a_validated_resume_does_not_sweep_again(tmp_path: Path) -> None:
-    start(PROGRAM, tmp_path, "validated", "always", 385)
+    start(PROGRAM, tmp_path, "validated", "always", 300, code=75)
     assert int(start(PROGRAM, tmp_path, "validated", "always", -1).stdout) < 200

@@ -5,7 +5,7 @@ import pytest
 
 from tests.checkpoint.folders import start
 
-# Takes the norm, how the output follows a fading wave, and the step at which the run is dropped.
+# Takes the norm, how the output follows a fading wave, and the step at which the run is stopped.
 PROGRAM = """
     norm, kind, last = words
     u[...] = np.random.default_rng(comm.rank).normal(size=u.shape)
@@ -22,16 +22,16 @@ PROGRAM = """
         run.protect_field("total", total, *where, norm, 0.01)
         run.begin(advance=lambda _: advance(u, v, total),
                   energy=lambda: float(np.sum(v * v / 0.1 + u * u + u * v)))
-        while run.steps_done() != int(last) and (run.step() or not run.audit(np.inf)):
-            pass
-        if int(last) < 0:
-            for _ in range(80):
-                advance(*exact)
-            assert (run.statistics().steps_given_up > 0) == (kind == "cancels")
-            is_rounded = comm.allreduce((total != exact[2]).any(), MPI.LOR)
-            assert kind == "mean" or is_rounded == (kind == "grows")
-            assert np.linalg.norm(total - exact[2]) <= 0.01 * np.linalg.norm(exact[2])
-            run.finish()
+        while run.step() or not run.audit(np.inf):
+            if run.steps_done() == int(last):
+                os.kill(os.getpid(), signal.SIGUSR1)
+        for _ in range(80):
+            advance(*exact)
+        assert (run.statistics().steps_given_up > 0) == (kind == "cancels")
+        is_rounded = comm.allreduce((total != exact[2]).any(), MPI.LOR)
+        assert kind == "mean" or is_rounded == (kind == "grows")
+        assert np.linalg.norm(total - exact[2]) <= 0.01 * np.linalg.norm(exact[2])
+        run.finish()
         del run"""
 
 
@@ -39,5 +39,5 @@ PROGRAM = """
                                         ("l2", "mean"), ("relative", "cancels"),
                                         ("relative", "grows")])
 def test_only_an_error_over_the_bound_costs_a_pass(tmp_path: Path, norm: str, kind: str) -> None:
-    for last in 25, 45, -1:
-        start(PROGRAM, tmp_path, norm, kind, last)
+    for last in 18, 38, -1:
+        start(PROGRAM, tmp_path, norm, kind, last, code=75 if last > 0 else 0)

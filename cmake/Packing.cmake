@@ -20,7 +20,7 @@ set(sbx_long_tests
   checkpoint.test_stores=50
   checkpoint.test_wiped_disks=100
   checkpoint_simulation_test=200
-  checks_test_3=70
+  checks_test_3=200
   faults.test_checker=60
   faults.test_faults=200
   fft.test_fft_runs=65

@@ -38,3 +38,12 @@ Tests that only gained cases, and the CMake lists, lose nothing.
 | test_model_signs | The old one presumed what files did not say. Stricter against wrong models, and still compares the traces' bytes. **Weaker on accepting sound files**: about a dozen now need a key, as models.md says. |
 | test_surveys, `positions="nearest"` | **The old one was right, and the new one avoids an open bug**: exported traces differ from the written ones at default positions. `exported_traces_lack_the_near_field` is expected to fail and is in the README, but with `race = true`. By rule 5 this is a changed workload, and no fix. |
 | test_promise's estimate | The old lower limits (0.7, 0.8) were wrong, and 1 is stricter. The upper ones are looser, but the bands are no wider: 2.1 for 2.14, and 1.55 for 1.56. **`faint` alone is wider**, at 2.6, with its reason given. |
+
+## Changed since, and not yet judged
+
+| Test | Change |
+| --- | --- |
+| `InnerRuns.ThatBeginOtherwiseInARestartedLossyRun...` | The refusal comes at the third start, where it came at the fifth. The step before an inner run is now exact, so its outer state repeats. The limit of three retakes has lost its test |
+| `test_snapshots_of_another_problem_are_set_aside` | It expects the gathers there too |
+| `test_a_run_outranks_a_shorter_trial_with_more_starts` | It expects `verify` to list the trial that was set aside |
+| `test_an_archive_whose_mark_is_ahead_is_sound` | It takes the archive's own mark, and not that of a run set aside |

@@ -272,8 +272,9 @@ TEST(TurnEnds, ADrivenRunThatIsFinishedInALoopOnEndStepLosesNoTerm) {
   expect_the_same_after_drops(program, {7, 8});
 }
 
-// The initial state stands for a copy of the outer run's, which has new noise in each start.
-TEST(InnerRuns, ThatBeginOtherwiseInARestartedLossyRunAreTakenAgainAFewTimes) {
+// The initial state stands for a copy of the outer run's, which the first restart changes. Later
+// ones repeat it bit for bit, so another initial state is then an edit.
+TEST(InnerRuns, ThatBeginOtherwiseInARestartedLossyRunAreTakenAgainOnce) {
   for (const Compress compress : {Compress::always, Compress::off}) {
     const Folder folder;
     const auto start = [&](double initial) {
@@ -289,7 +290,7 @@ TEST(InnerRuns, ThatBeginOtherwiseInARestartedLossyRunAreTakenAgainAFewTimes) {
       EXPECT_EQ(inner.u[0], initial + 7);
     };
     for (int n = 1; n <= 5; ++n) {
-      const bool goes_on = n == 1 || (compress == Compress::always && n < 5);
+      const bool goes_on = n == 1 || (compress == Compress::always && n == 2);
       EXPECT_EQ(exit_of([&] { start(n); }), goes_on ? Exit{} : Exit::bad_input) << n;
     }
   }

@@ -22,9 +22,12 @@ struct Traces {
   /// receiver may leave it out.
   std::function<void(std::span<double> samples)> sample{};
   /// For a program that adds known terms to its traces before it uses them: adds them to a table of
-  /// that window. sbx calls it on rank 0, and holds the error to the sums. It stores and gives the
-  /// traces without them.
+  /// that window. sbx calls it on rank 0, and holds the error to the sums. `Run::traces` gives
+  /// the traces without them, and readers of the store get the sums.
   std::function<void(TraceTable&, const TraceWindow&)> add_known_terms{};
+  /// For terms that take long to prepare: does a little of that, and says whether all is done.
+  /// Until then the saves leave them out, so that no stop waits.
+  std::function<bool()> are_terms_ready{};
 };
 
 /// Which traces `Run::traces` fetches. The same on every rank.

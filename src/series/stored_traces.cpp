@@ -7,19 +7,19 @@
 #include "codec/field/field_codec.hpp"
 #include "sbx/error.hpp"
 #include "series/steps.hpp"
-#include "verify/traces/samples.hpp"
+#include "verify/traces/known_terms.hpp"
 
 namespace sbx::series {
 namespace {
 
 using checkpoint::Buffer;
 
-/// The pieces that hold samples, as {set, item, piece}.
-auto pieces_of_traces(const checkpoint::Manifest& manifest) {
+/// The pieces that hold that item, as {set, item, piece}.
+auto pieces_of(const checkpoint::Manifest& manifest, const char* name) {
   std::vector<std::tuple<const checkpoint::PieceSet*, std::size_t, int>> found;
   for (const auto& set : manifest.sets) {
     for (std::size_t i = 0; i < set.items.size(); ++i) {
-      if (set.items[i].name != run::kTracesItem) continue;
+      if (set.items[i].name != name) continue;
       for (int p = 0; p < std::ssize(set.pieces); ++p) {
         if (volume(set.pieces[p].boxes[i].extent) > 0) found.emplace_back(&set, i, p);
       }
@@ -28,20 +28,49 @@ auto pieces_of_traces(const checkpoint::Manifest& manifest) {
   return found;
 }
 
+template <class Visit>
+void for_each_record(const checkpoint::Catalog& catalog, const checkpoint::Manifest& manifest,
+                     const char* name, const Visit& visit) {
+  for (const auto& [set, item, piece] : pieces_of(manifest, name)) {
+    const Buffer section = codec::unpack_bytes(catalog.section(*set, item, piece));
+    std::ranges::for_each(checkpoint::from_bytes<std::vector<Buffer>>(section, "traces"), visit);
+  }
+}
+
+void add_known_terms(const checkpoint::Catalog& catalog, const checkpoint::Manifest& manifest,
+                     TraceTable& table) {
+  if (pieces_of(manifest, run::kKnownTermsItem).empty()) return;
+  const bool is_float32 = std::ranges::all_of(table.samples, run::fits_a_float);
+  std::int64_t covered = 0;
+  for_each_record(catalog, manifest, run::kKnownTermsItem, [&](const Buffer& record) {
+    const run::KnownTerms terms(record);
+    covered = std::max(covered, terms.end);
+    for (const run::Segment& segment : run::read_segments(terms.segments)) {
+      segment.for_each([&](std::int64_t receiver, std::int64_t row, double term) {
+        if (receiver >= table.receivers || row >= table.steps)
+          throw Error(Exit::halted, "a known term lies outside the traces");
+        double& sample = table.samples[row * table.receivers + receiver];
+        sample = is_float32 ? static_cast<float>(sample + term) : sample + term;
+      });
+    }
+  });
+  if (covered == table.steps) return;
+  throw Error(Exit::bad_input,
+              "the program adds terms to these traces, and had yet to work them out when it saved. "
+              "Its own trace files have them: give its command again to get those");
+}
+
 }  // namespace
 
 bool has_traces(const checkpoint::Manifest& manifest) {
-  return !pieces_of_traces(manifest).empty();
+  return !pieces_of(manifest, run::kTracesItem).empty();
 }
 
 TraceTable read_traces(const checkpoint::Catalog& catalog, const checkpoint::Manifest& manifest) {
   std::vector<run::Segment> segments;
-  for (const auto& [set, item, piece] : pieces_of_traces(manifest)) {
-    const Buffer section = codec::unpack_bytes(catalog.section(*set, item, piece));
-    for (const Buffer& record : checkpoint::from_bytes<std::vector<Buffer>>(section, "traces")) {
-      std::ranges::move(run::read_segments(record), std::back_inserter(segments));
-    }
-  }
+  for_each_record(catalog, manifest, run::kTracesItem, [&](const Buffer& record) {
+    std::ranges::move(run::read_segments(record), std::back_inserter(segments));
+  });
   const auto step = step_of(manifest);
   if (segments.empty()) throw Error(Exit::bad_input, fmt::format("step {} has no traces", step));
   TraceTable table;
@@ -60,6 +89,7 @@ TraceTable read_traces(const checkpoint::Catalog& catalog, const checkpoint::Man
       table.samples[row * table.receivers + receiver] = sample;
     });
   }
+  add_known_terms(catalog, manifest, table);
   return table;
 }
 

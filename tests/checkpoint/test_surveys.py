@@ -135,8 +135,7 @@ def test_complex_data_stays_complex(stores: Path, name: str, stored: solver.Arra
 
 def test_shots_with_stores_of_their_own_and_their_traces(tmp_path: Path) -> None:
     """One shot resumes on other ranks, with enough receivers that some samples get a set."""
-    keys = solver.small_shot(checkpoint_every_steps=40, checkpoint_copies=2, budget_steps=130,
-                             positions="nearest")
+    keys = solver.small_shot(checkpoint_every_steps=40, checkpoint_copies=2, budget_steps=130)
     run_file = solver.write_run(tmp_path, {**keys, "receivers_m": keys["receivers_m"] * 70})
     out = tmp_path / "out"
     solver.solve(run_file, out / "a", [1, 1], steps=10)

@@ -17,10 +17,6 @@ constexpr std::uint64_t kMostSteps = std::uint64_t{1} << 48;
 /// Rows are doubles, so they are closed into a segment long before they take much room.
 constexpr std::size_t kRowsInASegment = 256;
 
-bool fits_a_float(double sample) {
-  return std::abs(sample) <= FLT_MAX && static_cast<float>(sample) == sample;
-}
-
 template <class T>
 std::vector<T> transposed(std::span<const double> rows, std::size_t width) {
   const auto steps = rows.size() / width;
@@ -47,6 +43,10 @@ std::int64_t get_below(base::ByteReader& in, std::uint64_t end) {
 }
 
 }  // namespace
+
+bool fits_a_float(double sample) {
+  return std::abs(sample) <= FLT_MAX && static_cast<float>(sample) == sample;
+}
 
 Segment::Segment(std::vector<std::int64_t> receivers, std::int64_t first_step,
                  std::span<const double> rows)

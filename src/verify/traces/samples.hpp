@@ -15,6 +15,8 @@ inline constexpr std::int64_t kMostReceivers = 1 << 24;
 /// The name of the samples in a checkpoint.
 inline constexpr const char* kTracesItem = "sbx.traces";
 
+bool fits_a_float(double sample);
+
 /// From `first` to before `end`.
 struct IndexRange {
   std::int64_t first = 0;

@@ -25,7 +25,7 @@ Field<T> reals_of(const std::string& name, const Stream::Data& data, Box box, Ha
 
 Stream::Stream(Run& run, const std::filesystem::path& file) {
   const auto open = std::make_shared<stream::OpenStream>(run, file);
-  if (checkpoint::Kept* kept = run::checkpointer_of(run).kept()) kept->attach(open->name(), open);
+  stream::OpenStream::attach(open);
   run::observe(run, open);
   open_ = open;
   require_no_nan_ = [&results = run::finite_results_of(run), name = file.filename().string()](

@@ -175,3 +175,44 @@ def test_a_run_that_never_saved_starts_again_on_other_disks(
     shutil.rmtree(tmp_path / "stores", ignore_errors=True)
     start(SHOT, tmp_path, folder, "log", 3, "x")
     assert (tmp_path / "log").read_text() == "xxx"
+
+
+@pytest.mark.parametrize("end, code", [("os._exit(70)", 0), ("del run, log", 64)])
+def test_only_a_run_that_was_killed_after_its_last_step_may_lose_its_file(
+        tmp_path: Path, end: str, code: int) -> None:
+    program = """
+    with sbx.exit_on_error():
+        run = open_run("out", steps=3, checkpoint_fingerprint="shot")
+        run.protect_field("u", u, *where)
+        log = sbx.Stream(run, "log")
+        run.begin(**count(u))
+        while run.step():
+            log.append(run.steps_done(), words[0])
+        comm.Barrier()
+        exec(words[1])"""
+    start(program, tmp_path, "x", end, code=0 if code else 70)
+    shutil.rmtree(tmp_path / "stores")
+    start(program, tmp_path, "y", "run.finish()", code=code)
+    assert (tmp_path / "out/log").read_text() == ("xxx" if code else "yyy")
+
+
+def test_a_new_folder_does_not_follow_a_run_that_lacks_its_stream(tmp_path: Path) -> None:
+    start(SHOT.replace("sbx.Stream", "print").replace("after_step=write, ", ""), tmp_path,
+          "a", "a/log", 3, "x")
+    start(SHOT, tmp_path, "b", "b/log", 3, "x")
+    assert (tmp_path / "b/log").read_text() == "xxx"
+
+
+def test_absolute_paths_that_end_alike_are_different_streams(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run(words[0]) as run:
+        run.protect_field("u", u, *where)
+        logs = {x: sbx.Stream(run, Path(words[0], x, "in/log").absolute()) for x in words[1]}
+        run.solve(**count(u), after_step=lambda n: [logs[x].append(n, x) for x in logs],
+                  last_step=int(words[2]))"""
+    assert "already" in start(program, tmp_path, "twice", "uu", 2, code=64).stderr
+    start(program, tmp_path, "out", "uvw", 2)
+    (tmp_path / "out").rename(tmp_path / "moved")
+    start(program, tmp_path, "moved", "wuv", 3)
+    for x in "uvw":
+        assert (tmp_path / "moved" / x / "in/log").read_text() == 3 * x

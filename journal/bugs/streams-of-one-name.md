@@ -1,0 +1,12 @@
+# Two streams with one last name were refused
+
+Script: `streams_of_one_name_in_two_folders`, found by a model that tested 0.5 (saves).
+
+**How it showed.** Absolute paths to u/movie.bin and v/movie.bin gave 64.
+
+**Cause.** The stores know an absolute path by its last name, so that a folder can be moved.
+
+**Fix.** Streams that end alike all get as many names as tell them apart. Two streams to one file are refused.
+To name a stream by its place in the output folder would orphan those of 0.5, and not help outside it. To rename only the second would give it the first one's frames once that is dropped.
+
+**Test.** `test_absolute_paths_that_end_alike_are_different_streams`.

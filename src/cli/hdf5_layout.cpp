@@ -29,7 +29,10 @@ std::optional<std::int64_t> lay_out_hdf5(const std::filesystem::path& path,
   // At exit, HDF5 would try again to close a file whose disk is full, and crash.
   H5dont_atexit();
   H5::Exception::dontPrint();
-  H5::H5File file(path, H5F_ACC_TRUNC);
+  // Nobody else knows the draft, and many shared disks have no locks.
+  const H5::FileAccPropList access;
+  H5Pset_file_locking(access.getId(), false, true);
+  H5::H5File file(path, H5F_ACC_TRUNC, H5::FileCreatPropList::DEFAULT, access);
   auto name = array.name;
   std::ranges::replace(name, '/', '_');
   const H5::DSetCreatPropList contiguous;

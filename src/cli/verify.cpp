@@ -158,8 +158,8 @@ std::string fault_of_machines(const Catalog& catalog, const Json& checkpoints,
 std::string fault_of(const checkpoint::StoredRun& run, const Catalog& catalog,
                      const Json& checkpoints, const LoggedSaves& logged,
                      const std::optional<Share>& share, bool is_one_step) {
-  if (checkpoints.empty())
-    return logged.has_started && !logged.has_saved ? kNotSavedYet : "no checkpoint";
+  const bool is_unsaved = (logged.has_started && !logged.has_saved) || catalog.is_unused();
+  if (checkpoints.empty()) return is_unsaved ? kNotSavedYet : "no checkpoint";
   if (!catalog.damaged_records().empty() ||
       std::any_of(checkpoints.begin(), checkpoints.end(),
                   [](auto& one) { return !one["damaged"].empty(); })) {

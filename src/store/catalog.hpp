@@ -64,6 +64,11 @@ class Catalog {
   const std::vector<Checkpoint>& checkpoints() const { return checkpoints_; }
   const std::vector<Path>& machines() const { return machines_; }
   bool has_archive() const { return holdings_.archive.has_value(); }
+  /// Whether there is no machine, no piece and no damage, and any archive still has its roster.
+  bool is_unused() const {
+    return machines_.empty() && pieces_.empty() && damaged_records_.empty() &&
+           (!holdings_.archive || holdings_.archive->start);
+  }
   /// The furthest checkpoint that an output folder's mark names.
   std::optional<SetId> marked() const;
   /// Rosters and marks.

@@ -3,6 +3,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
+from tests.checkpoint.folders import COUNTER, start
 from tests.checkpoint.test_readers import exported_step, made, sbx, site, stores_in
 from tests.wave import solver
 
@@ -91,6 +92,17 @@ def test_a_shot_that_has_not_saved_yet_fails_no_survey(site: Path) -> None:
     solve(site, "new", "local", steps=5, snapshot_every_steps=0, checkpoint_every_steps=0)
     assert len(sbx("verify", "local")["runs"]) == 2
     sbx("verify", "local", "--folder", "new", code=1)
+
+
+def test_the_archive_of_a_shot_that_has_not_saved_yet_fails_no_survey(site: Path) -> None:
+    start(COUNTER, site, "old", 5, -1, "checkpoint_archive=archives/old")
+    start(COUNTER, site, "new", 9, 0, "checkpoint_archive=archives/new")
+    assert len(sbx("verify", "archives")["runs"]) == 2
+    sbx("verify", "old", "new", "archives")
+    start(COUNTER, site, "new", 9, -1, "checkpoint_archive=archives/new")
+    for file in site.glob("archives/new/checkpoints/*/*.*"):
+        file.unlink()
+    sbx("verify", "archives", code=1)
 
 
 def test_a_pass_with_checkpoints_off_replaces_the_stored_result(site: Path) -> None:

@@ -8,6 +8,7 @@ import h5py
 import numpy as np
 import pytest
 
+from tests.checkpoint.folders import preload
 from tests.support.mpirun import BUILD, PYTHON, mpirun, needs_open_mpi, run
 from tests.wave import solver
 
@@ -87,6 +88,14 @@ def test_the_tools_know_series(runs: Path, tmp_path: Path) -> None:
             assert file[item].attrs["step"] == 60 and file[item].dtype == np.load(npy).dtype
             assert np.array_equal(file[item], np.load(npy))
             assert item != "u" or list(file["u_steps"]) == series.steps
+
+
+def test_an_hdf5_export_needs_no_file_locks(runs: Path, tmp_path: Path,
+                                            monkeypatch: pytest.MonkeyPatch) -> None:
+    preload(tmp_path, monkeypatch, "#include <errno.h>\nint flock() { return errno = ENOLCK, -1; }")
+    run([BUILD / "bin/sbx", "export", runs / "series", "--item=u", f"--out={tmp_path}/u.h5"])
+    with h5py.File(tmp_path / "u.h5") as file:
+        assert np.array_equal(file["u"], sbx.open(runs / "series")["u"])
 
 
 @pytest.mark.parametrize("key", [

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cmath>
+#include <fstream>
 #include <thread>
 
 #include "file.hpp"
@@ -23,6 +24,33 @@ class Folder : public testing::Test {
 
   fs::path out_ = fs::temp_directory_path() / fmt::format("sbx-wave-test-{}", getpid());
 };
+
+TEST_F(Folder, ARenewedReceiptOf05OutlastsANewStamp) {
+  OutputFolder(out_).write("result", "old");
+  std::ofstream(out_ / ".receipts")
+      << fmt::format("result origin {:016x}\n", File::open(out_ / "result").stamp());
+  Receipts(out_).renew();
+  fs::last_write_time(out_ / "result", fs::last_write_time(out_) - std::chrono::hours(1));
+  fs::permissions(out_ / "result", fs::perms::all);
+  EXPECT_TRUE(Receipts(out_).has("result", "origin"));
+}
+
+TEST_F(Folder, AGatherOf05GetsTheDelayOfANewOne) {
+  fs::create_directory(out_);
+  Problem problem;
+  problem.dt_s = 0.002;
+  problem.receivers.resize(2);
+  SegyTraces traces(out_ / "new", problem, 3);
+  traces.append({3, 2, {1, 2, 3, 4, 5, 6}});
+  traces.finish();
+  const std::string wanted = File::open(out_ / "new").head(5000);
+  std::string bytes = wanted;
+  for (const int at : {3600 + 109, 3600 + 252 + 109}) ASSERT_EQ(std::exchange(bytes[at], 0), 2);
+  const auto old = File::create(out_ / "old");
+  old.write(0, std::as_bytes(std::span(bytes)));
+  copy_with_delays(old, File::create(out_ / "copy"), problem, 3);
+  EXPECT_EQ(File::open(out_ / "copy").head(5000), wanted);
+}
 
 TEST_F(Folder, AStartThatWakesMidWriteCannotPublish) {
   const OutputFolder old_start(out_);

@@ -140,6 +140,14 @@ class PosixFileSystem final : public FileSystem {
     return Status{false, status.st_size, nanoseconds(status.st_mtim), nanoseconds(status.st_ctim)};
   }
 
+  std::int64_t birth_of(const Path& path) override {
+    struct statx status {};
+    if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 ||
+        (status.stx_mask & STATX_BTIME) == 0)
+      return 0;
+    return nanoseconds({status.stx_btime.tv_sec, status.stx_btime.tv_nsec});
+  }
+
   std::shared_ptr<void> occupy(const Path& folder) override {
     auto open = std::make_shared<File>(folder, O_RDONLY);
     ::flock(open->get(), LOCK_SH | LOCK_NB);

@@ -59,6 +59,8 @@ class FileSystem {
     std::int64_t changed_ns = 0;
   };
   virtual std::optional<Status> status_of(const Path& /*path*/) { return std::nullopt; }
+  /// When it was made, in nanoseconds, which no tool can set or change. 0 if the disk does not say.
+  virtual std::int64_t birth_of(const Path& /*path*/) { return 0; }
 
   /// Tells `is_occupied` that a process is at work in the folder, for as long as the result lives.
   /// It holds nobody up, and where the file system cannot do it nothing is ever occupied.

@@ -45,6 +45,7 @@ void put_stamped(const Store& out, Reached note, std::uint64_t nonce) {
   const auto stamp = stamp_of(out);
   note.stamp_modified_ns = stamp.modified_ns;
   note.stamp_changed_ns = stamp.changed_ns;
+  note.born_ns = out.files().birth_of(out.root());
   out.put(kReachedName, nonce, seal(note));
 }
 
@@ -55,7 +56,7 @@ Reached last_list(const Store& out) try {
   return {};
 }
 
-/// Nothing unless the folder is a copy, and has a list.
+/// Nothing unless the folder has a list, and may be a copy or have had one copied over it.
 std::optional<Reached> list_of_original(const Store& out, const FileSystem::Status& stamp) {
   Reached note = last_list(out);
   if (!note.files.empty() && note.stamp_changed_ns != stamp.changed_ns) return note;
@@ -135,8 +136,13 @@ std::string stale_output_file(const Store& out) {
   const std::int64_t shift_ns = stamp.modified_ns - note->stamp_modified_ns;
   const std::int64_t slack_ns =
       shift_ns != 0 && shift_ns < kMostRoundedUp_ns ? kCoarsestTime_ns : 0;
+  // A `chmod` changes the stamp too. A copy over the folder can make a file stale, but removes
+  // none.
+  const bool is_same_folder =
+      note->born_ns != 0 && note->born_ns == out.files().birth_of(out.root());
   for (const Reached::File& listed : note->files) {
     const auto found = out.files().status_of(out.root().parent_path() / listed.name);
+    if (!found && is_same_folder) continue;
     if (!found || found->modified_ns < listed.modified_ns - slack_ns) return listed.name;
     const bool is_rewritten = shift_ns == 0 && found->modified_ns > listed.modified_ns;
     if (found->size < listed.size && !is_rewritten) return listed.name;

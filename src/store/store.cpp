@@ -99,7 +99,10 @@ Inventory Store::list(const Incarnation& holder) const {
     }
     if (name == kReachedName) {
       const Buffer bytes = read_record(name);
-      if (const auto note = unseal_if_whole<Reached>(bytes)) found.reached = note->save;
+      if (const auto note = unseal_if_whole<Reached>(bytes)) {
+        found.reached = note->save;
+        found.is_born_since = note->born_ns != 0 && note->born_ns != files_->birth_of(root_);
+      }
       if (const auto older = unseal_if_whole<Mark>(bytes)) found.reached = older->saved;
     }
     if (name != kRosterName) continue;

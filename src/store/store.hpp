@@ -32,7 +32,10 @@ struct Inventory {
   Incarnation owner;
   std::optional<Start> start;
   std::optional<Mark> mark;
-  std::optional<SetId> reached;  ///< Of an output folder: the last save that was begun in it.
+  /// Of an output folder: the last save that was begun in it. Of a machine's store: the last that
+  /// the folder's disk failed to note.
+  std::optional<SetId> reached;
+  bool is_born_since = false;  ///< Whether `reached` was written in a folder of another birth.
   std::vector<SetId> manifests;
   std::vector<SetId> lists;
   std::vector<PieceId> pieces;
@@ -44,8 +47,8 @@ struct Inventory {
   /// Whether it has a manifest of that `Incarnation::run`.
   bool holds_run(std::uint64_t run) const;
   static auto fields(auto& s) {
-    return std::tie(s.owner, s.start, s.mark, s.reached, s.manifests, s.lists, s.pieces, s.vetoes,
-                    s.refusals, s.damaged, s.has_gate);
+    return std::tie(s.owner, s.start, s.mark, s.reached, s.is_born_since, s.manifests, s.lists,
+                    s.pieces, s.vetoes, s.refusals, s.damaged, s.has_gate);
   }
 };
 

@@ -29,6 +29,7 @@ class WatchedFiles final : public FileSystem {
   void link(const Path& file, const Path& name) override { next().link(file, name); }
   void remove(const Path& path) override { next().remove(path); }
   std::optional<Status> status_of(const Path& path) override { return next().status_of(path); }
+  std::int64_t birth_of(const Path& path) override { return next().birth_of(path); }
   bool is_occupied(const Path& folder) override { return next().is_occupied(folder); }
   void side_by_side(const std::vector<std::function<void()>>& calls) override {
     next().side_by_side(calls);

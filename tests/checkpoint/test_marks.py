@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.checkpoint.folders import PRELUDE, files, start
+from tests.checkpoint.folders import FULL_DISK, PRELUDE, files, preload, start
 from tests.support.mpirun import BUILD, PYTHON, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
@@ -318,3 +318,26 @@ def test_a_staged_folder_that_missed_a_job_needs_both_words(
         assert variable in start(SUM, tmp_path, "out", "body", -1, ARCHIVE, code=64).stderr
         monkeypatch.setenv(variable, "1")
     assert resumes(tmp_path, "out", "body", ARCHIVE)
+
+
+def test_a_chmod_does_not_make_a_folder_a_copy(tmp_path: Path) -> None:
+    start(WRITES, tmp_path, "out", 10, "new")
+    if run(["stat", "--format=%W", tmp_path]).stdout.strip() == "0":
+        pytest.skip("this disk keeps no times of birth")
+    (tmp_path / "out/frames/3").unlink()
+    run(["cp", "-al", tmp_path / "out", tmp_path / "links"])
+    assert "is a copy" in start(WRITES, tmp_path, "links", 20, "new", code=64).stderr
+    run(["chmod", "-R", "g+w", tmp_path / "out"])
+    assert "of step 10" in start(WRITES, tmp_path, "out", 20, "new").stderr
+
+
+def test_a_folder_whose_disk_missed_the_last_saves_resumes_and_its_copy_does_not(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    start(WRITES, tmp_path, "out", 10, "new")
+    with monkeypatch.context() as full:
+        preload(tmp_path, full, FULL_DISK.replace(".piece.", "/out/.sbx/").replace("WITHIN", "/")
+                .replace("PATTERNS", f'"{tmp_path}/out/frames/15"'))
+        start(WRITES, tmp_path, "out", 20, "new")
+    run(["cp", "-a", tmp_path / "out", tmp_path / "copy"])
+    assert "has gone on" in start(WRITES, tmp_path, "copy", 30, "new", code=64).stderr
+    assert "of step 20" in start(WRITES, tmp_path, "out", 30, "new").stderr

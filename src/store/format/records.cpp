@@ -99,7 +99,9 @@ std::uint32_t version_of(const Roster& roster) {
   return roster.failed.count == 0 ? 1 : 2;
 }
 
-std::uint32_t version_of(const Reached& note) { return note.versions.empty() ? 1 : 2; }
+std::uint32_t version_of(const Reached& note) {
+  return note.versions.empty() && note.born_ns == 0 ? 1 : 2;
+}
 
 std::uint32_t version_of(const auto& /*record*/) { return 1; }
 
@@ -114,6 +116,7 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
     if (version >= 5) visit(record.archived);
   } else if constexpr (std::derived_from<Record, Reached>) {
     if (version >= 2) visit(record.versions);
+    if (version >= 2) visit(record.born_ns);
   } else if constexpr (std::derived_from<Record, Manifest>) {
     if (version >= 2) visit(record.series);
     if (version < 3) return;

@@ -264,6 +264,7 @@ struct Reached {
   /// For each of those, the checksums that it had at the last saves which found it changed, the
   /// latest first. Empty for one that was not read. From format 2 on.
   std::vector<std::vector<std::uint64_t>> versions{};
+  std::int64_t born_ns = 0;  ///< Of the `.sbx` that it was made in, if known. From format 2 on.
 
   static auto fields(auto& s) {
     return std::tie(s.save, s.stamp_modified_ns, s.stamp_changed_ns, s.files);

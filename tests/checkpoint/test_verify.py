@@ -3,7 +3,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from tests.checkpoint.folders import COUNTER, start
+from tests.checkpoint.folders import COUNTER, exported, start
 from tests.checkpoint.test_readers import exported_step, made, sbx, site, stores_in
 from tests.wave import solver
 
@@ -148,3 +148,23 @@ def test_a_run_that_was_set_aside_in_its_archive_is_read(site: Path) -> None:
     sbx("verify", "shot", "archive")
     cut_pieces(site / "archive/earlier")
     sbx("verify", "shot", "archive", code=1)
+
+
+def test_a_folder_that_fetches_its_result_from_the_archive_is_that_runs(site: Path) -> None:
+    for lost in ["stores", "shot"], ["stores"]:
+        start(COUNTER, site, "shot", 5, -1, "checkpoint_archive=tape", "checkpoint_fingerprint=a")
+        for folder in lost:
+            shutil.rmtree(folder)
+    assert exported(site, "shot", stores=".").max() == 5
+
+
+def test_a_moved_folder_that_is_stopped_as_it_opens_keeps_its_archive(site: Path) -> None:
+    options = "checkpoint_archive=tape", "checkpoint_fingerprint=a"
+    start(COUNTER, site, "old", 5, -1, *options)
+    shutil.copytree("old", "new")
+    shutil.rmtree("old")
+    stopped = COUNTER.replace("run.begin", "os.kill(os.getpid(), signal.SIGUSR1); run.begin")
+    start(stopped.replace("run.finish()", "run.finish(); run.heed_stop()"), site, "new", 5, -1,
+          *options, code=75)
+    start(COUNTER, site, "new", 9, -1, *options)
+    assert exported(site, "tape", stores="tape").max() == 9

@@ -13,6 +13,8 @@ Task<> Coordinator::retire() {
   // `end` records it.
   roster_.start.fingerprint = cluster_.settings().fingerprint;
   co_await make_own();
+  // A folder that has only fetched its result has had no save to leave a mark.
+  if (newest_ && !marked_run_) co_await leave_marks(newest_->id());
   const bool is_archived =
       newest_ && archiver_->holds(newest_->id()) && !cluster_.settings().has_archive_aside;
   if (parent_) {

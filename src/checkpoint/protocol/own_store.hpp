@@ -12,6 +12,9 @@ inline constexpr int kMostCatchUps = 16;
 /// Has every rank go to the store of that run, or back to its folder's own.
 Task<> enter(const Cluster& cluster, std::optional<Entry> entry);
 
+/// The run that the folder's last mark names.
+std::optional<std::uint64_t> marked_run(const StoresFound& seen);
+
 /// Whether the stores have a finished result that outlives `newest`. No other folder may take them.
 Task<bool> has_result(const Cluster& cluster, const StoresFound& seen, const Manifest& newest);
 

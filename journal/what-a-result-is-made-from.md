@@ -5,7 +5,8 @@ It does not see a body read memory or a file. Images that were made that way sta
 
 **The rule.** What a body makes is as old as every run that had ended on its ranks before. A pass lists those runs. It is out of date if one of them:
 
-- has taken another pass, or further steps while this run was not extended too;
+- has taken another pass, or further steps;
+- is new in this start;
 - has been worked out again in another store, under settings that rule out its old loss;
 - is missing from this start, which has a run in its place that is neither on the list nor the same problem.
 
@@ -19,8 +20,17 @@ Two things are spared, and neither is a guess.
 Let P solve a run, and then one that sums `w * u`, where `w` is the first run's last field. In Q, `w` is a constant. Both make the same calls, and may store the same bits.
 After a correction P must start over, and Q need not. To start over is right for both, so that is the default, and the log names the declaration.
 
-It is not harmless where the input frames are erased, or where a run is extended window by window. Nor is it where the earlier problem differs at each start, as with a random self-test, or shots that are dealt in another order: the job would never end.
-There the start is refused, with the same advice. So `random_self_test_never_lets_job_end` and `corrected_shot_ends_the_others` need that one line.
+So a run that is added, or extended together with this one, is a change too. A loop on `end_step` goes back as it is restored, if its `Bytes` come back by their checksums.
+A leader answers for its members' results, and goes back as it begins. A run whose frames are erased goes back with no result of its own, since their reader is about to.
+
+In these pairs both programs are sound and make the same calls, and no one act serves both.
+
+| P, which must start over | Q, which must not | sbx |
+| --- | --- | --- |
+| A stage reads a shot that was corrected twice | A self-test has a random source, or shots are dealt in a new order, in every start. The job would never end (`random_self_test_never_lets_job_end`) | Refuses, until Q calls `independent` |
+| A stage is begun before its input ends | The same, with a loop that counts from what `begin` returned. To go back would pair each step with a wrong number | The same |
+| A shot is dropped from a finished stack | A start skips the shots, and opens the stack for its result. To go back would replace that with zeros | Keeps the result, unless P declares the sum as an input. Q is the usual resume of a survey |
+| Both runs are extended, and the body reads the last field | They are extended window by window, and each window reads the field of its time | Starts over, unless it has seen a sign of windows: a run opened again for more steps, an outer run, or a recalled array |
 
 ## What lost
 
@@ -31,7 +41,9 @@ There the start is refused, with the same advice. So `random_self_test_never_let
 | Spare a run that is seen to read a like run | Missed the baseline of a time-lapse image, 110% off |
 | Keep the outlines of eight runs | Missed the ninth, 38% off |
 | Take a fingerprint or declared inputs as the word | Not built. Programs give those for other reasons, and every wrong case above had declared its inputs |
-| Count an added run as a change | Not built. A job that only collects the shots of separate jobs would repeat them all |
+| Spare an added run, and runs that are extended together | Images stayed 35 and 56% off. Now a job that only collects the shots of separate jobs repeats them, unless they are independent |
+| Refuse loops on `end_step`, runs in turn and readers of erased frames | Refused surveys that ran on 0.5 |
+| Let a member follow if it sees a change itself | It also followed a leader that went back for another cause. The leader's record now says why it did |
 
 ## The list
 
@@ -46,13 +58,11 @@ A model that tested the rule found more cases:
 | `scratch_loop_on_end_step_blocks_resume` | A run with no solver is known by its last state |
 | `corrected_unsaved_run_keeps_old_image`, `store_of_0_5_after_unsaved_run_refused` | A run that saves nothing counts as a scratch run |
 | `independent_teams_refused_on_fewer_ranks` | Such teams may deal their shots anew on other ranks |
-| `window_with_image_takes_leader_back`, `windows_after_extended_run_wrong`, `window_alone_starts_over` | A window that started over took its leader back in mid-loop, up to 220% off. Runs in turn are now refused, unless they follow a partner back |
+| `window_with_image_takes_leader_back`, `windows_after_extended_run_wrong`, `window_alone_starts_over` | A window that started over took its leader back in mid-loop, up to 220% off. Only the leader now starts over by itself |
 | `stopped_extension_raised_again_refused` | A higher last step counts as an extension |
-| `erased_shot_is_started_over`, `end_step_survey_fails_once_a_shot` | Each later shot would end a job to start over, so the first is refused until it is declared independent |
+| `erased_shot_is_started_over`, `end_step_survey_fails_once_a_shot` | Each later shot would end a job to start over, and now all do so in one start |
 
-Three of its wrong answers remain: `both_extended_keeps_old_image`, `added_shot_misses_the_stack` and `extended_run_of_0_5_keeps_old_image`. To count those as changes would ask every survey with images for the declaration when it grows. That is untried.
-
-A store of 0.5 has no list. Any pass that a later release began is newer than its steps, and so counts as a change.
+A store of 0.5 has no list. Any step that a later release took is newer than its own, and so counts as a change.
 
 ## What no test can see
 

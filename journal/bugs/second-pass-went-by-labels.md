@@ -9,6 +9,6 @@ Scripts: `frame_0_outlives_its_pass` and `second_pass_loses_first_frame`, found 
 **Fix.** The run notes which frames came before its first step, and keeps just those. The record lists only the exceptions to the old rule, so older stores need nothing.
 
 A model that tested this fix found `first_frame_of_before_steps_twice`: a frame from `before_steps` was kept, and then appended again under the next number. Those no longer count as first.
-It also found `erased_first_frame_ends_second_pass`, which is open.
+It also found `erased_first_frame_ends_second_pass`, which [has its own page](erased-first-frame.md).
 
 **Test.** `test_a_second_pass_keeps_just_the_frames_from_before_the_first_step`.

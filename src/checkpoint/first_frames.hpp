@@ -6,12 +6,23 @@
 #include <cstdint>
 #include <string>
 #include <tuple>
+#include <utility>
 #include <vector>
+
+#include "store/format/records.hpp"
 
 namespace sbx::checkpoint {
 
 class FirstFrames {
  public:
+  /// One that this pass has erased or replaced. No index lists it, but its part stays.
+  struct Hidden {
+    std::string series;
+    std::int64_t step = 0;
+    SeriesIndex::Frame place;
+    static auto fields(auto& s) { return std::tie(s.series, s.step, s.place.set, s.place.number); }
+  };
+
   void note(const std::string& series, std::int64_t step, bool is_first) {
     const Frame frame{series, step};
     std::erase(exceptions_, frame);
@@ -29,7 +40,18 @@ class FirstFrames {
     return steps;
   }
 
-  static auto fields(auto& s) { return std::tie(s.exceptions_); }
+  void hide(Hidden frame) {
+    std::erase_if(hidden_, [&](const Hidden& old) {
+      return old.series == frame.series && old.step == frame.step;
+    });
+    hidden_.push_back(std::move(frame));
+  }
+  [[nodiscard]] bool needs(const SetId& part) const {
+    return std::ranges::any_of(hidden_, [&](const Hidden& one) { return one.place.set == part; });
+  }
+  std::vector<Hidden> take_hidden() { return std::exchange(hidden_, {}); }
+
+  static auto fields(auto& s) { return std::tie(s.exceptions_, s.hidden_); }
 
  private:
   struct Frame {
@@ -40,6 +62,7 @@ class FirstFrames {
   };
 
   std::vector<Frame> exceptions_;  ///< To the rule that they are those of step 0.
+  std::vector<Hidden> hidden_;
 };
 
 }  // namespace sbx::checkpoint

@@ -313,6 +313,15 @@ bool Dependencies::may_have_changed() const {
   return comm_->any(may);
 }
 
+bool Dependencies::lacks_input() const {
+  const auto is_skipped = [this](const Input& input) {
+    const std::scoped_lock lock(process().mutex);
+    return !input.is_scratch && std::ranges::count(leeway_->earlier_inputs, input.folder) > 0 &&
+           !process().passes.contains(normal(folder_ / input.folder));
+  };
+  return comm_->any(std::ranges::any_of(leeway_->inputs, is_skipped));
+}
+
 bool Dependencies::is_foreign(const Input& input) const {
   const fs::path folder = normal(folder_ / input.folder);
   const auto has_it = [&](auto& run) { return run.first == folder || run.second == input.pass; };

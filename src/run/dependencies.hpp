@@ -64,6 +64,9 @@ class Dependencies {
   /// Whether they are that, or come from inputs that the program works out in each start.
   /// Collective.
   [[nodiscard]] bool may_have_changed() const;
+  /// Whether this start has skipped a run that came before this one, and that its steps have read.
+  /// Collective.
+  [[nodiscard]] bool lacks_input() const;
   /// A refusal if another run seems to have taken the place of one whose results the restored
   /// steps have read, or nothing. That may be only this start's whim, so no steps are given up.
   [[nodiscard]] std::string why_displaced() const;

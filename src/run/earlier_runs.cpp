@@ -1,6 +1,7 @@
 #include "run/earlier_runs.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <cmath>
 #include <map>
 #include <mutex>
@@ -19,6 +20,7 @@ constexpr std::size_t kDetailedRuns = 128;
 
 struct Process {
   std::mutex mutex;
+  std::atomic<std::int64_t> runs_made = 0;
   std::vector<EndedRun> ended;
   /// For each pass, the first of those that is it or came after it.
   std::map<std::uint64_t, std::size_t> known_from;
@@ -69,13 +71,26 @@ struct Pairing {
     }
   }
 
+  [[nodiscard]] bool has_taken_a_folder(const EndedRun& now) const {
+    return std::ranges::any_of(missing, [&](const EarlierRun& old) {
+      return old.is_compared && old.details &&
+             old.details->folder == now.run.details.value().folder;
+    });
+  }
+
   std::vector<std::pair<const EarlierRun*, const EndedRun*>> pairs;
   std::vector<EarlierRun> missing;
   std::vector<const EndedRun*> added;
 };
 
-bool has_same_results(const EarlierRun& old, const EndedRun& now, bool is_extended) {
-  if (old.pass_id == now.run.pass_id) return is_extended || old.steps == now.run.steps;
+bool may_grow(const EndedRun& now, const EarlierRuns::Spared& spared) {
+  return spared.further_steps || (spared.further_windows && now.grows_by_windows);
+}
+
+bool has_same_results(const EarlierRun& old, const EndedRun& now,
+                      const EarlierRuns::Spared& spared) {
+  if (!old.is_compared) return true;
+  if (old.pass_id == now.run.pass_id) return old.steps == now.run.steps || may_grow(now, spared);
   // A scratch run is worked out again in each start.
   const RunDetails& then = old.details.value();
   return then.pass.run != now.store && !exceeds(then.loss, now.allowed) &&
@@ -104,70 +119,131 @@ ProblemSummary summary_of(const CheckRecord& record, const std::string& fingerpr
   return summary;
 }
 
-void EarlierRuns::find(const comm::Communicator& comm, std::uint64_t store, std::uint64_t pass_id) {
+EarlierRuns::EarlierRuns(Leeway& leeway) : leeway_(&leeway), number_(++process().runs_made) {}
+
+bool EarlierRuns::has_ended(std::uint64_t store) {
+  const std::scoped_lock lock(process().mutex);
+  return std::ranges::count(process().ended, store, &EndedRun::store) > 0;
+}
+
+std::vector<EndedRun> EarlierRuns::gather(const comm::Communicator& comm, std::uint64_t store,
+                                          std::uint64_t pass_id) const {
   std::vector<EndedRun> own;
   {
     const std::scoped_lock lock(process().mutex);
     own = process().ended;
-    for (const auto& [id, place] : process().known_from) {
-      if (id != pass_id) skipped_.push_back(id);
-      for (std::size_t i = place; id == pass_id && i < own.size(); ++i) own[i].is_later = true;
-    }
+    if (const auto known = process().known_from.find(pass_id); known != process().known_from.end())
+      for (std::size_t i = known->second; i < own.size(); ++i) own[i].is_later = true;
   }
-  for (EndedRun& one : own) one.is_later |= one.outer_store == store;
+  int is_main = 0;
+  MPI_Is_thread_main(&is_main);
+  const bool may_have_joined = is_main != 0 && runs_at_restore_ == 0;
+  for (EndedRun& one : own) {
+    one.may_be_beside = one.thread != std::this_thread::get_id() && !may_have_joined;
+    one.is_later |= one.outer_store == store;
+    one.may_be_inner = one.number > runs_at_restore_;
+  }
+  std::set stores{store};
+  for (const EndedRun& one : present_) stores.insert(one.store);
   // The ranks may have been in different teams. Each round adds one team's runs.
-  for (std::set stores{store};;) {
+  for (std::vector<EndedRun> all;;) {
     std::erase_if(own, [&](const EndedRun& one) { return stores.contains(one.store); });
     const int root = comm.all_reduce(own.empty() ? comm.size() : comm.rank(), MPI_MIN);
-    if (root == comm.size()) return;
+    if (root == comm.size()) return all;
     auto bytes = checkpoint::to_bytes(own);
     comm.broadcast(bytes, root);
     for (EndedRun& one : checkpoint::from_bytes<std::vector<EndedRun>>(bytes, "earlier runs")) {
       stores.insert(one.store);
-      present_.push_back(std::move(one));
+      all.push_back(std::move(one));
     }
   }
 }
 
-auto EarlierRuns::first_change(bool is_extended) const -> std::optional<Change> {
-  if (!leeway_->earlier_runs) return change_since_0_5();
-  const Pairing runs(*leeway_->earlier_runs, present_);
-  for (const auto& [old, now] : runs.pairs) {
-    if (old->is_compared && !has_same_results(*old, *now, is_extended)) return Change{now->folder};
+void EarlierRuns::find(const comm::Communicator& comm, std::uint64_t store, std::uint64_t pass_id) {
+  present_ = gather(comm, store, pass_id);
+  runs_at_restore_ = process().runs_made;
+  is_of_0_5_ = !leeway_->earlier_runs;
+  const std::scoped_lock lock(process().mutex);
+  for (const auto& [id, place] : process().known_from) {
+    if (id != pass_id) skipped_.push_back(id);
   }
-  // A start may skip runs, or add some. If it does both, one may stand in the other's place.
-  const auto added =
-      std::ranges::find_if(runs.added, [](const EndedRun* now) { return counts(*now); });
-  if (added == runs.added.end() || std::ranges::none_of(runs.missing, &EarlierRun::is_compared))
-    return {};
-  for (const EndedRun* now : runs.added) {
-    const auto had_its_folder = [&](const EarlierRun& old) {
-      return old.is_compared && old.details &&
-             old.details->folder == now->run.details.value().folder;
-    };
-    if (std::ranges::any_of(runs.missing, had_its_folder))
-      return Change{now->folder, Change::Kind::other_run};
-  }
-  return Change{(*added)->folder, Change::Kind::other_folder};
 }
 
-// Such a store lists none. But any pass that a later release has begun is newer than its steps.
-auto EarlierRuns::change_since_0_5() const -> std::optional<Change> {
-  if (std::ranges::any_of(leeway_->inputs, &Input::is_scratch)) return {};
-  for (const EndedRun& now : present_) {
-    if (now.is_newer_than_0_5 && counts(now))
-      return Change{now.folder, now.run.details.value().pass.steps_given_up == 0
-                                    ? Change::Kind::other_folder
-                                    : Change::Kind::other_steps};
+void EarlierRuns::find_late(const comm::Communicator& comm, std::uint64_t store,
+                            std::uint64_t pass_id, std::uint64_t leader) {
+  for (EndedRun& one : gather(comm, store, pass_id)) {
+    one.run.is_late = true;
+    if (one.store != leader && one.outer_store != leader && !one.may_be_beside)
+      present_.push_back(std::move(one));
+  }
+}
+
+auto EarlierRuns::first_change(const Spared& spared) const -> std::optional<Change> {
+  if (!leeway_->earlier_runs) return change_since_0_5(spared);
+  const Pairing runs(*leeway_->earlier_runs, present_);
+  for (const auto& [old, now] : runs.pairs) {
+    if (!has_same_results(*old, *now, spared)) return Change{now->folder};
+  }
+  const auto added =
+      std::ranges::find_if(runs.added, [](const EndedRun* now) { return counts(*now); });
+  if (added == runs.added.end()) return {};
+  for (const EndedRun* now : runs.added) {
+    if (runs.has_taken_a_folder(*now)) return Change{now->folder, Change::Kind::other_run};
+  }
+  // A start may skip runs. If it adds some too, one may stand in the other's place.
+  const bool skips = std::ranges::any_of(
+      runs.missing, [](const EarlierRun& old) { return old.is_compared && !old.is_late; });
+  if (skips) return Change{(*added)->folder, Change::Kind::other_folder};
+  for (const EndedRun* now : runs.added) {
+    // A pass of an older release got its list later, in a start that may have skipped runs.
+    const bool is_new = leeway_->pass_id != 0 || now->has_steps_since_0_5;
+    if (counts(*now) && is_new && !now->may_be_beside && !spared.added_runs)
+      return Change{now->folder, Change::Kind::added_run};
   }
   return {};
 }
 
-bool EarlierRuns::has_erased_input() const {
-  return std::ranges::any_of(present_, [this](const EndedRun& now) {
-    return now.has_erased_frames &&
-           std::ranges::count(leeway_->inputs, now.run.details.value().pass, &Input::pass) > 0;
-  });
+// A loop may put one inner run after another in a folder, or extend one in each step.
+std::optional<std::string> EarlierRuns::late_change(bool has_steps_left) const {
+  const auto stored = leeway_->earlier_runs.value_or(std::vector<EarlierRun>{});
+  const Pairing runs(stored, present_);
+  for (const auto& [old, now] : runs.pairs) {
+    if (now->run.is_late && !has_same_results(*old, *now, {.further_windows = has_steps_left}))
+      return now->folder;
+  }
+  for (const EndedRun* now : runs.added) {
+    if (!now->run.is_late || !counts(*now) || is_input(now->run)) continue;
+    if (is_of_0_5_ ? now->has_steps_since_0_5 && !(now->may_be_inner && has_steps_left)
+                   : !now->may_be_inner)
+      return now->folder;
+  }
+  return {};
+}
+
+// Such a store lists none. But any step that a later release has taken is newer than its own.
+auto EarlierRuns::change_since_0_5(const Spared& spared) const -> std::optional<Change> {
+  const bool has_scratch = std::ranges::any_of(leeway_->inputs, &Input::is_scratch);
+  for (const EndedRun& now : present_) {
+    const Pass& pass = now.run.details.value().pass;
+    if (!counts(now) || is_input(now.run)) continue;
+    if (!now.is_newer_than_0_5) {
+      if (now.has_steps_since_0_5 && !may_grow(now, spared)) return Change{now.folder};
+    } else if (!has_scratch) {
+      // It may be in another's place, but a new pass has a list, so this comes only once.
+      return Change{now.folder,
+                    pass.steps_given_up == 0 ? Change::Kind::added_run : Change::Kind::other_steps};
+    }
+  }
+  return {};
+}
+
+bool EarlierRuns::is_input(const EarlierRun& run) const {
+  return run.details && std::ranges::count(leeway_->inputs, run.details->pass, &Input::pass) > 0;
+}
+
+bool EarlierRuns::has_lost_input() const {
+  return std::ranges::any_of(
+      present_, [this](const EndedRun& now) { return now.has_lost_frames && is_input(now.run); });
 }
 
 void EarlierRuns::adopt() {
@@ -186,10 +262,7 @@ void EarlierRuns::adopt() {
 
 void EarlierRuns::sign() {
   if (!leeway_->earlier_runs) return;
-  for (EarlierRun& one : *leeway_->earlier_runs) {
-    if (one.details && std::ranges::count(leeway_->inputs, one.details->pass, &Input::pass) > 0)
-      one.is_compared = false;
-  }
+  for (EarlierRun& one : *leeway_->earlier_runs) one.is_compared &= !is_input(one);
 }
 
 void EarlierRuns::note_end(EndedRun run) const {
@@ -203,6 +276,9 @@ void EarlierRuns::note_end(EndedRun run) const {
   // From now on it stands for the runs in its loop, which a resume skips.
   for (EndedRun& inner : ended) inner.run.is_compared &= inner.outer_store != run.store;
   if (place == ended.size()) ended.emplace_back();
+  run.number = number_;
+  // A member may be finished after its leader, with which the group is gone.
+  if (run.outer_store == 0) run.outer_store = ended[place].outer_store;
   ended[place] = std::move(run);
 }
 

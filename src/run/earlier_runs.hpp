@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "comm/communicator.hpp"
@@ -21,12 +22,22 @@ struct EndedRun {
   Loss allowed{};                  ///< By this start.
   std::uint64_t outer_store = 0;   ///< Of the run in whose loop it ended, if any.
   bool is_newer_than_0_5 = false;  ///< A later release has begun and saved its pass.
-  bool has_erased_frames = false;
+  bool has_steps_since_0_5 = false;
+  bool grows_by_windows = false;
+  bool has_lost_frames = false;  ///< They are erased, and it does not make them again by itself.
   /// It comes after the run that asks, which is only being opened again.
   bool is_later = false;
+  /// These two hold within its process. It numbers the runs as they are made.
+  std::int64_t number = 0;
+  std::thread::id thread = std::this_thread::get_id();
+  /// The run that asks may be working beside it, and then either can end first.
+  bool may_be_beside = false;
+  /// It was made after the restore of the run that asks, and so may be part of that one's loop.
+  bool may_be_inner = false;
   static auto fields(auto& s) {
     return std::tie(s.store, s.folder, s.run, s.allowed, s.outer_store, s.is_newer_than_0_5,
-                    s.has_erased_frames, s.is_later);
+                    s.has_steps_since_0_5, s.grows_by_windows, s.has_lost_frames, s.is_later,
+                    s.may_be_beside, s.may_be_inner);
   }
 };
 
@@ -38,18 +49,29 @@ class EarlierRuns {
  public:
   struct Change {
     std::string folder;
-    /// Unlike other steps, another run can come at every start.
-    enum class Kind : std::uint8_t { other_steps, other_run, other_folder } kind{};
+    /// Unlike the first two, another run in one's place can come at every start.
+    enum class Kind : std::uint8_t { other_steps, added_run, other_run, other_folder } kind{};
+  };
+  /// Which ways for a job to grow are no change.
+  struct Spared {
+    bool further_steps = false;
+    bool further_windows = false;  ///< See `Leeway::grows_by_windows`.
+    bool added_runs = false;
   };
 
-  explicit EarlierRuns(Leeway& leeway) : leeway_(&leeway) {}
+  explicit EarlierRuns(Leeway& leeway);
 
+  [[nodiscard]] static bool has_ended(std::uint64_t store);
   /// Finds this start's, for the run of this `store` and pass. Collective.
   void find(const comm::Communicator& comm, std::uint64_t store, std::uint64_t pass_id);
-  /// A run that `is_extended` may go on with others that are.
-  [[nodiscard]] std::optional<Change> first_change(bool is_extended) const;
+  /// Adds those that have ended since, but not in turn with its `leader`. Collective.
+  void find_late(const comm::Communicator& comm, std::uint64_t store, std::uint64_t pass_id,
+                 std::uint64_t leader);
+  [[nodiscard]] std::optional<Change> first_change(const Spared& spared) const;
+  /// The folder of a late one that has changed.
+  [[nodiscard]] std::optional<std::string> late_change(bool has_steps_left) const;
   /// Whether one that the steps were seen to read has lost frames since.
-  [[nodiscard]] bool has_erased_input() const;
+  [[nodiscard]] bool has_lost_input() const;
   /// The steps go with this start's from here on, and with those that it has skipped.
   void adopt();
   /// Before a save.
@@ -58,9 +80,16 @@ class EarlierRuns {
   void note_end(EndedRun run) const;
 
  private:
-  [[nodiscard]] std::optional<Change> change_since_0_5() const;
+  [[nodiscard]] std::optional<Change> change_since_0_5(const Spared& spared) const;
+  [[nodiscard]] bool is_input(const EarlierRun& run) const;
+  /// Those of all ranks that are not `present_` yet. Collective.
+  [[nodiscard]] std::vector<EndedRun> gather(const comm::Communicator& comm, std::uint64_t store,
+                                             std::uint64_t pass_id) const;
 
   Leeway* leeway_;
+  std::int64_t number_;
+  std::int64_t runs_at_restore_ = 0;  ///< It is 0 until then.
+  bool is_of_0_5_ = false;
   std::vector<EndedRun> present_;
   std::vector<std::uint64_t> skipped_;  ///< The passes that came before those.
 };

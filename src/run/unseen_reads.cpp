@@ -13,6 +13,27 @@
 #include "run/impl.hpp"
 
 namespace sbx {
+namespace {
+
+bool are_all_independent(const comm::Communicator& comm) {
+  return comm.any(base::environment_text("SBX_INDEPENDENT_RUNS") == "1");
+}
+
+std::string may_have_used(const std::string& folder) {
+  return fmt::format(
+      "its body may have used results of {}, which are new to it. If it uses none of other runs, "
+      "call run.independent(), or set SBX_INDEPENDENT_RUNS=1",
+      folder);
+}
+
+Error refusal(std::int64_t step, const std::string& cause, std::string_view more) {
+  return {Exit::bad_input,
+          fmt::format("the store holds step {}, but {}. Otherwise give this run a new folder{}. "
+                      "Nothing is lost",
+                      step, cause, more)};
+}
+
+}  // namespace
 
 void Run::Impl::declare_independent() {
   require_no_start("independent must come before solve, begin, restore or the first task");
@@ -71,7 +92,9 @@ void Run::Impl::sign_earlier_runs(run::Leeway& stamped) {
   const run::Leeway& now = accounts_.totals().leeway;
   stamped.pass_id = now.pass_id;
   stamped.earlier_runs = now.earlier_runs;
-  stamped.has_derived_results = comm_.any(now.has_derived_results);
+  stamped.has_derived_results =
+      comm_.any(now.has_derived_results ||
+                (now.leads_turns && std::ranges::any_of(group(), &Impl::may_hold_others_results)));
 }
 
 void Run::Impl::note_end_for_later_runs(const run::Loss& loss) {
@@ -79,11 +102,19 @@ void Run::Impl::note_end_for_later_runs(const run::Loss& loss) {
                       .folder = dependencies_.folder(),
                       .allowed = request_.allowed_loss(),
                       .is_newer_than_0_5 = saves() && accounts_.totals().leeway.pass_id != 0};
+  // A resume skips this run, so the one whose loop it is in answers for its results.
+  const auto belongs_to = [&](Impl& outer) {
+    ended.outer_store = outer.store_id_;
+    outer.accounts_.totals().leeway.has_derived_results |= may_hold_others_results();
+  };
   for (const checkpoint::OpenRun* outer : open_.outer_runs()) {
-    if (outer->has_stepped()) ended.outer_store = of(*outer).store_id_;
+    if (outer->has_stepped()) belongs_to(of(*outer));
   }
-  if (&leader() != this) ended.outer_store = leader().store_id_;
-  ended.has_erased_frames = checkpointer_.kept()->has_discarded_parts();
+  if (&leader() != this) belongs_to(leader());
+  ended.has_steps_since_0_5 = saves() && accounts_.totals().leeway.has_steps_since_0_5;
+  ended.grows_by_windows = accounts_.totals().leeway.grows_by_windows;
+  ended.has_lost_frames =
+      checkpointer_.kept()->has_discarded_parts() && (is_independent_ || has_taken_turns());
   ended.run.pass_id = pass_id();
   ended.run.steps = steps_done();
   ended.run.details = {base::checksum(std::as_bytes(std::span(ended.folder))), pass(), loss,
@@ -91,65 +122,112 @@ void Run::Impl::note_end_for_later_runs(const run::Loss& loss) {
   earlier_runs_.note_end(std::move(ended));
 }
 
-// Such a run cannot go back by itself as it begins: its partners may be in mid-loop.
 bool Run::Impl::has_taken_turns() const {
   return std::ranges::any_of(open_.cut().links, &checkpoint::Link::has_alternated);
 }
 
+bool Run::Impl::may_hold_others_results() const {
+  return has_body_ && !is_independent_ &&
+         (!bytes_.empty() || accounts_.totals().leeway.has_derived_results);
+}
+
+bool Run::Impl::is_given_more_steps(const run::CheckRecord& stored) const {
+  const std::int64_t old_end = stored.program.inputs.value_or(run::InputSummaries{}).last_step;
+  return (resumed_.was_finished && has_steps_left()) ||
+         options_.steps != stored.identity.budget_steps ||
+         (driver_ == run::Driver::sbx && old_end > 0 && last_step_ > old_end);
+}
+
 // To start over is right whether or not the body has used the changed run. The user is asked where
-// that cannot be done, would lose saved steps, or might happen at every start.
+// that cannot be done, or might happen at every start.
 auto Run::Impl::compare_earlier_runs(const std::optional<run::CheckRecord>& stored) -> Doubt {
   // A run that saves nothing is worked out anew in each start, like one in a scratch folder.
   store_id_ = saves() || step_ > 0
                   ? open_.run()
                   : comm_.all_reduce(run::scramble(std::random_device()()), MPI_BXOR);
-  if (!stores_ || comm_.all(is_independent_)) return {};
+  if (!stores_) return {};
   run::Leeway& leeway = accounts_.totals().leeway;
+  const bool is_continued = resumed_.was_finished && has_steps_left();
+  leeway.grows_by_windows |= comm_.any(is_continued && run::EarlierRuns::has_ended(store_id_));
+  is_independent_ = comm_.all(is_independent_);
+  if (is_independent_) return {};
   earlier_runs_.find(comm_, open_.run(), pass_id());
+  resumed_.awaits_late_runs = has_body_;
   if (steps_done() == 0 || !stored || !has_body_) return {};
   const checkpoint::Kept& kept = *checkpointer_.kept();
   if (stored->program.is_before_0_6)
     leeway.has_derived_results = kept.has_results() || !kept.array_steps()->empty();
-  if (bytes_.empty() && !leeway.has_derived_results) return {};
-  const bool is_continued = resumed_.was_finished && has_steps_left();
-  const std::int64_t old_end = stored->program.inputs.value_or(run::InputSummaries{}).last_step;
-  const bool has_later_end = driver_ == run::Driver::sbx && old_end > 0 && last_step_ > old_end;
-  const auto change = earlier_runs_.first_change(
-      is_continued || options_.steps != stored->identity.budget_steps || has_later_end);
+  if (comm_.any(open_.is_behind())) {
+    const auto leads_back = [this](const checkpoint::OpenRun* other) {
+      return open_.cut().link_to(other->run()).has_alternated &&
+             of(*other).accounts_.totals().leeway.follows_a_change;
+    };
+    resumed_.follows_leader_back = resumed_.follows_a_change =
+        comm_.any(std::ranges::any_of(open_.live_runs(), leads_back));
+    return {};
+  }
+  // The reader of erased frames is about to meet the same change, and will then need them.
+  if (!may_hold_others_results() && !kept.has_discarded_parts()) return {};
+
+  // A member cannot go back by itself as it begins, since its leader may be in mid-loop. And 0.4
+  // let a start skip the runs whose stack this one began with.
+  const auto is_old_stack = [](const run::Handed& one) { return one.is_of_0_4 && one.origin != 0; };
+  const bool is_tied =
+      comm_.any(has_taken_turns() && !leeway.leads_turns) || earlier_runs_.has_lost_input() ||
+      (driver_ != run::Driver::sbx && std::ranges::any_of(stored->handed, is_old_stack));
+  const bool lacks_input = dependencies_.lacks_input();
+  const bool is_extended = is_given_more_steps(*stored);
+  // Such a program has only the next window's input at hand.
+  const bool takes_window =
+      is_extended && (leeway.grows_by_windows || outer_steps_given_up_ || !leeway.recalls.empty());
+  const bool bears_growth = comm_.any(is_tied || lacks_input || takes_window);
+  const auto change = earlier_runs_.first_change({.further_steps = is_extended && bears_growth,
+                                                  .further_windows = is_extended,
+                                                  .added_runs = bears_growth});
+  if (!change) return {};
   using enum run::EarlierRuns::Change::Kind;
   // Independent teams deal their shots anew when the job has other ranks.
   const bool is_dealt_anew =
       checkpoint::teams::word() == Teams::independent && leeway.job_ranks != comm::job_size();
-  if (!change || (change->kind == other_folder && is_dealt_anew)) return {};
-  if (comm_.any(base::environment_text("SBX_INDEPENDENT_RUNS") == "1")) {
+  if (((change->kind == other_folder || change->kind == added_run) && is_dealt_anew) ||
+      are_all_independent(comm_)) {
     checkpointer_.note_change();
     return {};
   }
+  // It goes back for a cause of its own.
+  if (is_of_lost_outer_pass(*stored) || comm_.any(!dependencies_.why_stale(leeway).empty()))
+    return {};
   const bool is_first_correction =
       change->kind == other_run && resumed_.was_finished && accounts_.totals().steps_given_up == 0;
-  // Such a loop needs a new start for it, and so would each later shot.
-  const bool ends_job = driver_ != run::Driver::sbx && !bytes_.empty();
-  const bool may_repeat =
-      (change->kind != other_steps || ends_job) && !is_first_correction && !follows_new_noise();
-  // It goes back for a cause of its own.
-  if (is_of_lost_outer_pass(*stored) ||
-      comm_.any(open_.is_behind() || !dependencies_.why_stale(leeway).empty()))
-    return {};
-  return {fmt::format("its body may have used results of {}, which are new to it. If it uses none "
-                      "of other runs, call run.independent(), or set SBX_INDEPENDENT_RUNS=1",
-                      change->folder),
-          comm_.all(!is_continued && !may_repeat && !has_erased_input() && !has_taken_turns())};
+  const bool is_replaced = change->kind == other_run || change->kind == other_folder;
+  const bool may_repeat = is_replaced && !is_first_correction && !follows_new_noise();
+  const bool may_start_over =
+      comm_.all(!may_repeat && !is_tied && !(lacks_input && change->kind == added_run) &&
+                !(is_continued && (takes_window || is_replaced)));
+  if (!may_start_over && !may_hold_others_results()) return {};
+  resumed_.follows_a_change = may_start_over;
+  return {may_have_used(change->folder), may_start_over};
+}
+
+// The program may count its steps from what `begin` has returned, so it is too late to start over.
+void Run::Impl::compare_late_runs() {
+  if (!std::exchange(resumed_.awaits_late_runs, false)) return;
+  earlier_runs_.find_late(comm_, open_.run(), pass_id(), leader().store_id_);
+  const auto folder = steps_done() > 0 ? earlier_runs_.late_change(has_steps_left()) : std::nullopt;
+  if (folder && comm_.any(may_hold_others_results()) && !checks_.is_own_restart()) {
+    if (!are_all_independent(comm_))
+      throw refusal(steps_done(), may_have_used(*folder), ", or begin it after that one's end");
+    checkpointer_.note_change();
+  }
+  earlier_runs_.adopt();
 }
 
 void Run::Impl::settle_doubt(const Doubt& doubt) {
   if (!doubt.cause.empty() && steps_done() > 0 && (doubt.is_certain || !checks_.is_own_restart())) {
     if (!doubt.may_start_over) {
-      throw Error(
-          Exit::bad_input,
-          fmt::format("the store holds step {}, but {}. Otherwise give this run a new "
-                      "folder{}. Nothing is lost",
-                      steps_done(), doubt.cause,
-                      !has_erased_input() ? "" : ", and also the run whose frames it has erased"));
+      throw refusal(
+          steps_done(), doubt.cause,
+          earlier_runs_.has_lost_input() ? ", and also the run whose frames it has erased" : "");
     }
     if (resumed_.why_stale.empty()) resumed_.why_stale = doubt.cause;
     return;

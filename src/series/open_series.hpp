@@ -27,6 +27,8 @@ class OpenSeries final : public checkpoint::SeriesWriter,
   void read(std::int64_t step, const Box& box, std::span<T> values);
   void erase(std::int64_t first_step, std::int64_t last_step) override;
   void flush() override;
+  [[nodiscard]] bool has(std::int64_t step) const override;
+  void relist() override { stored_ = index().frames(); }
   std::optional<int> copies() const override { return options_.copies; }
   /// Throws `Exit::bad_input` if the stored frames may be outside this bound.
   bool accepts(const checkpoint::SeriesIndex& stored) const override;
@@ -41,7 +43,6 @@ class OpenSeries final : public checkpoint::SeriesWriter,
   };
 
   checkpoint::SeriesIndex& index();
-  [[nodiscard]] bool has(std::int64_t step) const;
   /// Refuses a call whose arguments are wrong on any rank. Returns the sums of `own` over the
   /// ranks.
   std::array<double, 2> agree(std::int64_t step, const Box& box, std::size_t size,

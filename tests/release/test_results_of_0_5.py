@@ -1,7 +1,7 @@
 """Stores of 0.5 that may hold a wrong result. Each was made on two machines of one rank.
 
 Release 0.5 made outputs.tar.xz with v05/outputs.py, in 15 steps. Commit 56ff7b1a made lone.tar.xz
-with v05/lone.py.
+with v05/lone.py. Release 0.5 made stages.tar.xz with v05/stages.py, and 3 steps.
 """
 import shutil
 from pathlib import Path
@@ -22,6 +22,14 @@ def test_only_an_extension_or_a_new_folder_repeats_the_steps(
     result = mpirun([PYTHON, HERE / "outputs.py", tmp_path / folder, str(steps),
                      tmp_path / "archive"], (1, 1))
     assert result.stdout.split() == [str(total), str(given_up)]
+
+
+def test_a_run_follows_an_earlier_one_that_this_release_has_stepped(tmp_path: Path) -> None:
+    shutil.unpack_archive(HERE / "stages.tar.xz", tmp_path)
+    for steps in 3, 5:
+        result = mpirun([PYTHON, HERE / "stages.py", tmp_path / "out", str(steps)], (1, 1))
+        assert "resuming from the checkpoint of step 2" in result.stderr
+        assert int(result.stdout) == 2 * steps and ("starts over" in result.stderr) == (steps > 3)
 
 
 def test_a_save_with_no_turns_is_not_taken_for_the_top_of_one(tmp_path: Path) -> None:

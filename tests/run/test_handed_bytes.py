@@ -207,8 +207,11 @@ def test_a_stack_is_known_beside_a_header_and_in_a_loop_on_end_step(habit: str,
                                                                     tmp_path: Path) -> None:
     images(tmp_path, "4 5", habit)
     assert images(tmp_path, "4 5 6", habit) == "150"
-    for shots in ("4 6", "3 4 5 6"):
-        assert "other bytes in image" in images(tmp_path, shots, habit, code=64)
+    assert "other bytes in image" in images(tmp_path, "4 6", habit, code=64)
+    if habit == "own":
+        assert images(tmp_path, "3 4 5 6", habit) == "180"
+    else:
+        assert "other bytes in image" in images(tmp_path, "3 4 5 6", habit, code=64)
 
 
 @pytest.fixture

@@ -177,8 +177,7 @@ STACK = """
 def test_a_stack_follows_the_first_of_many_shots(tmp_path: Path) -> None:
     folders.start(SWAP + STACK, tmp_path, -1, *range(10))
     shutil.rmtree(tmp_path / "shot0")
-    for code in 70, 0:
-        folders.start(SWAP + STACK, tmp_path, -1, 10, *range(1, 10), code=code)
+    folders.start(SWAP + STACK, tmp_path, -1, 10, *range(1, 10))
 
 
 def test_steps_survive_runs_that_are_skipped_repeated_or_replaced(tmp_path: Path) -> None:
@@ -250,7 +249,8 @@ def test_an_outer_run_stands_for_its_inner_runs(tmp_path: Path) -> None:
                     inner.protect_field("v", v, *where)
                     inner.solve(**count(v))
             outer.solve(**count(u), after_step=solve_inner)"""
-    assert [given_up(program, tmp_path, *names) for names in ("a", "ba")] == [0, 0]
+    steps = [given_up(program, tmp_path, *names) for names in ("a", "a", "ba", "ba")]
+    assert steps == [0, 0, 2, 2]
 
 
 def test_independent_teams_may_deal_their_shots_anew_on_other_ranks(tmp_path: Path) -> None:
@@ -278,40 +278,6 @@ def test_erased_frames_are_made_again_for_a_reader_that_starts_over(tmp_path: Pa
     assert told(program, tmp_path / "job", "always") != right
     folders.start(SWAP + program + TELL, tmp_path / "job", "off", code=75)
     assert told(program, tmp_path / "job", "off") == right
-
-
-def test_a_mere_doubt_starts_no_reader_of_erased_frames_over(tmp_path: Path) -> None:
-    program = """
-    with sbx.exit_on_error():
-        for name, steps in ("other", int(words[0])), ("forward", 1):
-            forward = open_run(name, steps)
-            u[...] = 0
-            forward.protect_field("u", u, *where)
-            frames = sbx.Series(forward, "frames", u.dtype, *where)
-            forward.solve(**count(u), after_step=lambda n: frames.append(n, u))
-        with open_run("backward", 1) as run:
-            run.protect_field("v", v, *where)
-            run.solve(**count(v), after_step=lambda n: run.keep("image", frames.read(1), *where))
-        frames.erase()"""
-    folders.start(program, tmp_path, 1)
-    assert "run.independent()" in folders.start(program, tmp_path, 2, code=64).stderr
-
-
-def test_a_window_does_not_start_over_by_itself(tmp_path: Path) -> None:
-    program = SWAP + """
-    with sbx.exit_on_error(), open_run("first", int(words[0])) as run:
-        run.solve(**swapping(run, u.copy()))
-    with sbx.exit_on_error(), open_run("long", 4) as long:
-        long.protect_field("u", u, *where)
-        for window in range(max(long.begin(**count(u)) - 1, 0) // 2, 2):
-            with open_run(f"window{window}", 2, compress="off") as short:
-                short.protect_image("image", image, *where)
-                turns = sbx.Turns(long, short)
-                short.solve(**swapping(short, v), after_step=lambda n: long.step())
-        long.finish()"""
-    folders.start(program, tmp_path, 1)
-    refusal = folders.start(program, tmp_path, 2, code=64).stderr
-    assert "run.independent()" in refusal and "starts over" not in refusal
 
 
 def old_stores(root: Path) -> list[dict[str, str]]:

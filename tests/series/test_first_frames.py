@@ -36,6 +36,25 @@ def test_a_second_pass_keeps_just_the_frames_from_before_the_first_step(tmp_path
     assert start(program, tmp_path, "off").stdout == "[0, 20, 40, 60] [0, 1, 2, 3] True\n"
 
 
+def test_it_gets_those_back_that_the_first_pass_has_erased_or_replaced(tmp_path: Path) -> None:
+    program = """
+    u[...] = first = np.random.default_rng(comm.rank).normal(size=u.shape)
+    with sbx.exit_on_error(), open_run("out", compress=words[0]) as run:
+        plan = run.plan_alltoallv(u.dtype, comm, [48, 48], [0, 48], [48, 48], [0, 48])
+        run.protect_field("u", u, *where)
+        rolling, slot = (sbx.Series(run, name, u.dtype, *where) for name in ("rolling", "slot"))
+        if run.begin(advance=lambda _: plan.exchange(u.copy(), u), energy=count(u)["energy"]) == 0:
+            rolling.append(0, u), slot.append(7, u)
+        while run.step() or not run.audit():
+            if (n := run.steps_done()) == 1:
+                assert (rolling.read(0) == first).all() and (slot.read(7) == first).all()
+                rolling.append(1, u), rolling.erase(0, 0), slot.append(7, u)
+        run.finish()
+        comm.rank or print(rolling.steps, run.statistics().steps_given_up)"""
+    assert start(program, tmp_path, "always").stdout == "[1] 0\n"
+    assert start(program, tmp_path, "off").stdout == "[1] 100\n"
+
+
 def test_the_output_sees_the_traces_of_its_own_step(tmp_path: Path) -> None:
     start("""
     with sbx.exit_on_error(), open_run("out", 5) as run:

@@ -1,0 +1,119 @@
+"""A job that has got more shots or steps gives what a new one would."""
+from pathlib import Path
+
+import pytest
+
+from tests.checkpoint.folders import start
+from tests.support.mpirun import needs_open_mpi
+
+pytestmark = needs_open_mpi
+
+# Takes each shot's steps. They end with `total` as their sum.
+SHOTS = """
+    image, total = np.zeros(u.shape), 0
+    def solve_shots():
+        global total
+        for shot, steps in enumerate(words[1:]):
+            with sbx.exit_on_error(), open_run(f"shot{shot}", int(steps)) as run:
+                u[...] = 0
+                run.protect_field("u", u, *where)
+                run.solve(**count(u))
+            total += u.flat[0]
+        u[...] = 0
+    def add(n):
+        image[...] += total"""
+# Takes its own steps first.
+STACK = SHOTS + """
+    solve_shots()
+    with sbx.exit_on_error(), open_run("stack", int(words[0])) as run:
+        run.protect_field("v", v, *where)
+        run.protect_image("image", image, *where)
+        LOOP
+        comm.rank or print(image.flat[0], run.statistics().steps_given_up)"""
+LOOPS = {"solve": "run.solve(**count(v), after_step=add)",
+         "end_step": """first = run.restore()
+        run.calibrate(lambda n: np.add(v, 1, out=v), count(v)["energy"], last_step=int(words[0]))
+        for n in range(first, int(words[0])):
+            v += 1
+            add(n)
+            run.end_step()
+        run.finish()"""}
+
+
+@pytest.mark.parametrize("loop", LOOPS)
+def test_a_stack_follows_added_shots_and_its_extension_with_them(loop: str, tmp_path: Path) -> None:
+    program = STACK.replace("LOOP", LOOPS[loop])
+    for words, told in ("21", "2.0 0"), ("215", "12.0 2"), ("316", "21.0 4"), ("416", "28.0 4"):
+        assert start(program, tmp_path, *words).stdout.strip() == told
+
+
+def test_runs_that_one_start_extends_window_by_window_go_on(tmp_path: Path) -> None:
+    program = """
+    for steps in map(int, words):
+        u[...] = v[...] = image = np.zeros(u.shape)
+        with sbx.exit_on_error(), open_run("first", steps, checkpoint_fingerprint="a") as run:
+            run.protect_field("u", u, *where)
+            run.solve(**count(u))
+        with sbx.exit_on_error(), open_run("second", steps, checkpoint_fingerprint="b") as run:
+            run.protect_field("v", v, *where)
+            run.protect_image("image", image, *where)
+            run.solve(**count(v), after_step=lambda n: np.add(image, u, out=image))
+    assert (image == sum(range(steps + 1))).all()"""
+    start(program, tmp_path, 1, 2)
+    start(program, tmp_path, 3, 4)
+
+
+def test_a_run_that_is_begun_early_is_held_to_those_before_its_first_step(tmp_path: Path) -> None:
+    program = SHOTS + """
+    with sbx.exit_on_error(), open_run("stack", 2) as stack:
+        stack.protect_field("v", v, *where)
+        stack.protect_image("image", image, *where)
+        stack.begin(**count(v))
+        solve_shots()
+        while stack.step():
+            add(0)
+        stack.finish()"""
+    for _ in range(2):
+        start(program, tmp_path, "", 1)
+    assert "begin it after that one's end" in start(program, tmp_path, "", 2, code=64).stderr
+
+
+@pytest.mark.parametrize("window", [
+    "short.solve(**count(v), after_step=lambda n: (long.step(), add(n)))",
+    """for n in range(short.restore(), 2):
+                    turns.next(), long.step(), add(n), short.end_step()
+                short.end_here(), short.finish()"""], ids=list(LOOPS))
+def test_a_leader_starts_over_for_its_windows_images(window: str, tmp_path: Path) -> None:
+    program = SHOTS + f"""
+    solve_shots()
+    with sbx.exit_on_error(), open_run("long", 4) as long:
+        long.protect_field("u", u, *where)
+        for k in range(max(long.begin(**count(u)) - 1, 0) // 2, 2):
+            with open_run(f"window{{k}}", 2, checkpoint_fingerprint=str(k)) as short:
+                v[...] = image[...] = 0
+                short.protect_field("v", v, *where)
+                short.protect_image("image", image, *where)
+                turns = sbx.Turns(long, short)
+                {window}
+            comm.rank or print(image.flat[0])
+        long.finish()"""
+    assert start(program, tmp_path, "", 1).stdout.split() == ["2.0"] * 2
+    assert start(program, tmp_path, "", 3).stdout.split() == ["6.0"] * 2
+
+
+def test_erased_frames_are_made_again_in_the_start_that_needs_them(tmp_path: Path) -> None:
+    program = SHOTS + """
+    solve_shots()
+    with sbx.exit_on_error(), open_run("forward", 2) as forward:
+        forward.protect_field("u", u, *where)
+        frames = sbx.Series(forward, "frames", u.dtype, *where)
+        forward.solve(**count(u), after_step=lambda n: frames.append(n, u))
+        with open_run("backward", 2) as run:
+            run.protect_field("v", v, *where)
+            run.protect_image("image", image, *where)
+            run.solve(**count(v),
+                      after_step=lambda n: np.add(image, total * frames.read(n), out=image))
+        frames.erase()
+    assert (image == 3 * total).all()"""
+    for steps in 1, 2:
+        start(program, tmp_path, "", steps)

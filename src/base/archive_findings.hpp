@@ -48,6 +48,12 @@ struct StoreFindings {
   double whole_reading_s = 0;  ///< What a stop would take to read this machine's share.
 };
 
+/// Which kinds of run some stores hold.
+struct StoredKinds {
+  bool with_archive = false;
+  bool without_archive = false;
+};
+
 /// Of all machines. They may be merged in any order, and any number of times.
 struct ArchiveDoubts {
   static constexpr std::size_t kMost = 256;

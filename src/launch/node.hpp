@@ -19,6 +19,7 @@ struct NodeOptions {
   /// Other nodes write to the same terminal. Only one tells of a restart, and none of the end.
   bool quiet = false;
   TestStores test_stores;
+  bool has_run_without_archive = false;  ///< In the store.
 };
 
 /// Takes part in the job until it ends, and returns the exit code.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "store/debt_notes.hpp"
 #include "store/holdings.hpp"
 #include "store/store_finder.hpp"
 
@@ -122,6 +123,7 @@ void assign_archive(FileSystem& files, const HeldRun& run, const Path& archive) 
   Roster roster = run.roster;
   roster.archive = roster.archived_in = "";
   (is_there && run.was_archived() ? roster.archived_in : roster.archive) = archive;
+  if (archive.empty() && !run.folders.empty()) remove_note(run.folders.back());
   store.reclaim();
   store.put(kEndedName, run.writer.id, seal(roster));
 }

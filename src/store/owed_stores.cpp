@@ -11,9 +11,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kOpenSuffix = ".open";
 
-fs::path links_of(const fs::path& store) {
-  return store.parent_path().parent_path() / ".sbx-unarchived";
-}
+fs::path links_of(const fs::path& store) { return store.parent_path().parent_path() / kOwedFolder; }
 
 }  // namespace
 

@@ -8,6 +8,8 @@
 
 namespace sbx::checkpoint {
 
+inline constexpr const char* kOwedFolder = ".sbx-unarchived";
+
 enum class Debt : std::uint8_t { none, of_open_run, of_result };
 
 /// Makes or removes the link to `store`, if that can be done.

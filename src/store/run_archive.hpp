@@ -1,6 +1,8 @@
 // The archive of a stored run, as one machine sees and completes it without opening that run.
 #pragma once
 
+#include <map>
+
 #include "store/held_runs.hpp"
 
 namespace sbx::checkpoint {
@@ -44,6 +46,9 @@ enum class Mending : std::uint8_t { nothing, pieces, all };
 
 /// For a run that `has_forgotten_archive`. Its output folder has the name too, and may block.
 HeldRun with_archive_recalled(FileSystem& files, HeldRun run);
+
+/// Those in that folder, by the start that has claimed each. It may block.
+std::map<Incarnation, Path> archives_in(FileSystem& files, const Path& folder);
 
 /// It blocks on both disks.
 ArchiveState look_at_archive(FileSystem& files, const HeldRun& run, Mending mending,

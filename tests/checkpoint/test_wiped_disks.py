@@ -1,9 +1,11 @@
 """Exit code 75 lets the disks be wiped, whichever runs they hold."""
 import os
+import re
 import shutil
 from pathlib import Path
 
 import pytest
+import xxhash
 
 from tests.checkpoint.folders import COUNTER, exported, files, fill_disks, sbx, start
 from tests.support.mpirun import needs_open_mpi
@@ -336,3 +338,52 @@ def test_a_stop_archives_the_earlier_passes_result(tmp_path: Path, is_open: bool
     assert "files are missing" in sbx("verify", tmp_path / "stores", code=1)
     shutil.rmtree(tmp_path / "stores")
     start(program, tmp_path, "always", "archive")
+
+
+ELSEWHERE = """
+    os.environ.update(SBX_MACHINE=f"n{comm.rank}", SBX_STORE=f"others/{comm.rank}")"""
+
+
+def test_a_stop_knows_of_a_result_on_machines_with_no_ranks(tmp_path: Path) -> None:
+    leave_unarchived(tmp_path)
+    said = start(ELSEWHERE + SHOTS, tmp_path, "mend", "last", code=70).stderr
+    assert "blocked is not archived" in said and "with no ranks, such as m0" in said
+    another_job = (ELSEWHERE + SHOTS).replace("others/", "third/").replace('"archives/"', '"a/b/"')
+    start(another_job.replace("open_run(shot", "open_run('trial'"), tmp_path, "last", code=75)
+    start("    sbx.tend_stores(comm)", tmp_path)
+    (tmp_path / "archives/blocked").rename(tmp_path / "tape")
+    start(ELSEWHERE + SHOTS, tmp_path, "last", code=75)
+
+
+@pytest.mark.parametrize("fault, code", [("none", 75), ("blocked", 70)])
+def test_and_of_a_team_that_was_cut_short_there(tmp_path: Path, fault: str, code: int) -> None:
+    team = """
+    sbx.join_job(comm, "independent")
+    comm, is_idle = comm.Split(comm.rank // 2), comm.rank < 2
+    u = np.zeros((6, 4, 4))
+    where = (12, 4, 4), ((6 * comm.rank, 0, 0), u.shape)
+    if is_idle:
+        sys.exit()""" + COUNTER
+    start(team, tmp_path, "shot", 40, 11, "checkpoint_archive=archive", machines=4)
+    if fault == "blocked":
+        shutil.rmtree(tmp_path / "archive")
+        (tmp_path / "archive").touch()
+    start(team, tmp_path, "shot", 40, 21, "checkpoint_archive=archive", machines=4)
+    said = start(SHOTS, tmp_path, "last", code=code).stderr
+    if code == 70:
+        os.unlink(said.split("delete ")[1].split(")")[0])
+        start(SHOTS, tmp_path, "last", code=75)
+
+
+def test_an_archive_that_nothing_names_is_found_beside_the_jobs_own(tmp_path: Path) -> None:
+    start(SHOTS, tmp_path, "first")
+    shutil.rmtree(tmp_path / "first")
+    # As 0.5 left them. The name's length, a varint, goes with it.
+    name = re.compile(b"[\x80-\xff]?." + re.escape(bytes(tmp_path / "archives/first")), re.DOTALL)
+    for roster in tmp_path.glob("stores/**/roster"):
+        rest, count = name.subn(b"\0", roster.read_bytes()[:-8])
+        assert count == 1
+        roster.write_bytes(rest + xxhash.xxh3_64_intdigest(rest).to_bytes(8, "little"))
+    max(tmp_path.glob("archives/first/**/*.piece")).unlink()
+    start(SHOTS, tmp_path, "last", code=75)
+    sbx("export", tmp_path / "archives/first", "--item", "u", "--out", tmp_path / "u.npy")

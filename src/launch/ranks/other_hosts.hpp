@@ -22,8 +22,10 @@ class OtherHosts {
   [[nodiscard]] bool need_test() const {
     return has_archive_there_ || (has_archive_here_ && !has_every_rank_);
   }
-  /// Whether a stop can wait for a Run to make it. With no rank here, none would be seen.
-  [[nodiscard]] bool await_run() const { return need_test() && (has_own_ranks_ || !has_others_); }
+  /// It would not with no rank here.
+  [[nodiscard]] bool would_see_run() const { return has_own_ranks_ || !has_others_; }
+  /// Whether a stop can wait for a Run to make the test.
+  [[nodiscard]] bool await_run() const { return need_test() && would_see_run(); }
   /// Whether it does so now, since none is open.
   [[nodiscard]] bool hold_stop(const PulseSample& sample, const ErrorRelay& errors) const {
     return await_run() && sample.unstopped.empty() && !sample.stopped && !errors.has_open_team();

@@ -30,7 +30,7 @@ TEST_P(RandomSchedules, KeepThePromises) {
 
 // Faults leave two runs, or two branches of one, in the stores.
 TEST_P(RandomSchedules, ChooseBetweenRivalCheckpoints) {
-  for (const int seed : {501, 5709, 17328, 21891, 30532, 40662, 40713, 48819}) {
+  for (const int seed : {501, 2961, 5709, 17328, 21891, 30532, 40662, 40713, 48819}) {
     EXPECT_EQ(random_verdict(seed, GetParam()), "") << "seed " << seed;
   }
 }

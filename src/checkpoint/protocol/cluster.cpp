@@ -136,6 +136,12 @@ Task<> Cluster::await_absent(double wait_s, const char* wanted) const {
   }
 }
 
+Task<> Cluster::pause() const {
+  if (on_wait_) on_wait_();
+  world_->working();
+  co_await scheduler().sleep(1);
+}
+
 std::size_t Cluster::spare_disks() const {
   const auto working = std::ssize(claimed_keepers());
   const auto needed = std::max<std::int64_t>(settings_.copies, std::ssize(names_) / 2 + 1);

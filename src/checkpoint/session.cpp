@@ -30,7 +30,7 @@ struct Outcome {
 
 Session::Session(MPI_Comm comm, const Environment& environment)
     : comm_(comm),
-      host_(comm_),
+      host_(comm_, environment.roots[Place::archive]),
       gathered_(gather_machines(comm_)),
       participant_(host_, comm_.rank(), find_roots(comm_, host_, gathered_, environment),
                    environment.disk_patience_s),

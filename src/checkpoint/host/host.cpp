@@ -25,7 +25,7 @@ void Host::send(int rank, Buffer message, Traffic traffic) {
 
 void Host::submit(Place place, std::function<void(FileSystem&)> job) {
   auto& disk = disks_[static_cast<std::size_t>(place)];
-  if (!disk) disk.emplace();
+  if (!disk) disk.emplace(place == Place::archive ? archive_ : Path());
   disk->submit(std::move(job));
 }
 

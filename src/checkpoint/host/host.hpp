@@ -13,7 +13,8 @@ namespace sbx::checkpoint {
 /// The real world: MPI, disks, clocks, the terminal and the launcher.
 class Host final : public World {
  public:
-  explicit Host(const comm::Communicator& comm) : transport_(comm) {}
+  Host(const comm::Communicator& comm, Path archive)
+      : transport_(comm), archive_(std::move(archive)) {}
 
   Transport& transport() { return transport_; }
 
@@ -30,6 +31,7 @@ class Host final : public World {
 
  private:
   Transport transport_;
+  Path archive_;
   PauseWatch pause_watch_;
   std::array<std::optional<DiskThread>, kPlaces> disks_;
   std::random_device entropy_;

@@ -1,5 +1,7 @@
 #include "store/held_runs.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <sstream>
 
@@ -99,11 +101,14 @@ std::optional<HeldRun> find_earlier_result(const Store& store, HeldRun& run) {
 
 }  // namespace
 
-bool has_been_archived(const Store& store) {
+bool has_been_archived(const Store& store, const std::optional<SetId>& id) {
   if (!store.files().status_of(store.root() / kEventsName)) return false;
   const Buffer log = store.files().read(store.root() / kEventsName, 0, kMostRecordBytes);
   const std::string_view text(reinterpret_cast<const char*>(log.data()), log.size());
-  return text.find(R"("checkpoint_archived")") != std::string::npos;
+  std::string event = R"("checkpoint_archived")";
+  if (id)
+    event += fmt::format(R"(, "step": {}, "incarnation": {}}})", id->step, id->incarnation.number);
+  return text.find(event) != std::string::npos;
 }
 
 void assign_archive(FileSystem& files, const HeldRun& run, const Path& archive) {

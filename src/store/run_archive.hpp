@@ -37,7 +37,8 @@ struct ArchiveState {
   /// These two are known for a run that is not whole.
   std::uint64_t name_in_cuts = 0;
   Cut cut{};
-  Rereading rereading{};  ///< The one that was given, with this archive added.
+  bool has_vanished = false;  ///< It had this checkpoint once, and now has no sign of the run.
+  Rereading rereading{};      ///< The one that was given, with this archive added.
 };
 
 /// Files are only added, or replaced if damaged. They are written in the name of the run's last

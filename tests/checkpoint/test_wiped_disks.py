@@ -387,3 +387,11 @@ def test_an_archive_that_nothing_names_is_found_beside_the_jobs_own(tmp_path: Pa
     max(tmp_path.glob("archives/first/**/*.piece")).unlink()
     start(SHOTS, tmp_path, "last", code=75)
     sbx("export", tmp_path / "archives/first", "--item", "u", "--out", tmp_path / "u.npy")
+
+
+def test_a_killed_neighbours_whole_archive_may_be_taken_away(tmp_path: Path) -> None:
+    no_store = '    del os.environ["SBX_STORE"]'
+    start(no_store + COUNTER, tmp_path, "trial", 40, 11, "checkpoint_archive=tape/trial")
+    shutil.rmtree(tmp_path / "tape")
+    (tmp_path / "tape").symlink_to("unmounted")
+    start(no_store + SHOTS, tmp_path, "last", code=75)

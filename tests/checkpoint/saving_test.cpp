@@ -76,6 +76,14 @@ TEST_F(CheckpointerTest, AStopOutlastsTheRunThatItCameIn) {
   }
 }
 
+// MPICH has a handler of its own for this one.
+TEST_F(CheckpointerTest, SoDoesSigusr1BetweenTwoRuns) {
+  std::ignore = Client(MPI_COMM_WORLD, options_);
+  if (world_.rank() == 1) std::raise(SIGUSR1);
+  EXPECT_THROW(Client(MPI_COMM_WORLD, options_).restore(), Error);
+  EXPECT_NO_THROW(Client(MPI_COMM_WORLD, options_).restore());
+}
+
 TEST_F(CheckpointerTest, ARunThatReplacesAnotherStillHearsAStop) {
   auto client = std::make_unique<Client>(MPI_COMM_WORLD, options_);
   client = std::make_unique<Client>(MPI_COMM_WORLD, options_);

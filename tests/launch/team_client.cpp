@@ -13,7 +13,7 @@
 //   reads   Both make the file `reading`, and wait for `go` before any call of sbx
 //
 // The others are `joins`, `archives`, `unsaved`, `limit` for a wall-time limit, and `finalizes`,
-// `aborts` or `exits` in place of end_job.
+// `aborts` or `exits` in place of end_job. With `alone`, rank 1 leaves the ending to rank 0.
 #include <mpi.h>
 #include <unistd.h>
 
@@ -127,6 +127,7 @@ int main(int argc, char** argv) {
     if (rank == 0) std::ofstream{"left"};
     code = static_cast<int>(error.exit());
     if (words.contains("exits")) return code;
+    if (words.contains("alone") && rank == 1) MPI_Barrier(MPI_COMM_WORLD);
     if (words.contains("aborts")) MPI_Abort(MPI_COMM_WORLD, code);
     if (!words.contains("finalizes")) sbx::end_job(error.exit());
   }

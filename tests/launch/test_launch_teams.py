@@ -8,7 +8,8 @@ from pathlib import Path
 import pytest
 
 from tests.launch.nodes import wait_for
-from tests.launch.teams import PLAIN, STILL_WAITS, has_checkpoint, leave_unarchived, started
+from tests.launch.teams import (PLAIN, STILL_WAITS, has_checkpoint, leave_unarchived, started,
+                                supervised)
 from tests.support.mpirun import BUILD, MPI_ENVIRONMENT, MPIEXEC, ROOT
 
 
@@ -119,3 +120,33 @@ def test_a_programs_own_abort_waits_for_the_test(tmp_path: Path, is_blocked: boo
 def test_its_abort_still_ends_a_rank_that_waits_for_the_stopped(tmp_path: Path) -> None:
     with started(tmp_path, PLAIN, "joins archives waits aborts") as job:
         assert job.end() == 70
+
+
+@pytest.mark.parametrize("launcher", [PLAIN, supervised()])
+def test_one_ranks_abort_will_do_once_all_teams_have_passed(tmp_path: Path,
+                                                            launcher: list[str]) -> None:
+    patient = ["env", "SBX_STOP_PATIENCE_S=600", *launcher]
+    with started(tmp_path, patient, "joins archives slow aborts alone") as job:
+        wait_for((tmp_path / "left").exists)
+        job.go()
+        assert job.end() == 75
+    assert has_checkpoint(tmp_path / "shared1")
+
+
+def test_but_not_if_a_store_has_an_unarchived_run(tmp_path: Path) -> None:
+    (tmp_path / "old").mkdir()
+    with started(tmp_path / "old", PLAIN, "joins archives spoils") as job:
+        assert job.end() == 0
+    (tmp_path / "old/store1").rename(tmp_path / "store1")
+    (tmp_path / "go").touch()
+    with started(tmp_path, PLAIN, "joins archives slow aborts alone") as job:
+        assert job.end() == 70
+
+
+@pytest.mark.skipif("mpich" not in MPIEXEC, reason="it is about MPICH")
+@pytest.mark.parametrize("ending", ["", "finalizes"] * 3)
+def test_a_team_that_has_not_joined_keeps_its_code(tmp_path: Path, ending: str) -> None:
+    with started(tmp_path, PLAIN, "steps skips " + ending) as job:
+        wait_for((tmp_path / "stepping").exists)
+        job.process.send_signal(signal.SIGUSR1)
+        assert job.end() == 75

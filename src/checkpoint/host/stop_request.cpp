@@ -1,5 +1,6 @@
 #include "checkpoint/host/stop_request.hpp"
 
+#include <dlfcn.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -29,7 +30,8 @@ constexpr std::time_t kGrace_s = 5;
 struct Caught {
   int number = 0;
   struct sigaction previous {};
-  timer_t grace{};  ///< Sends the signal again.
+  bool is_mpis = false;  ///< Whether `previous` is. MPICH's calls the program's in turn.
+  timer_t grace{};       ///< Sends the signal again.
 };
 
 // What the handler reads.
@@ -68,10 +70,13 @@ void set_grace(const Caught& signal, std::time_t seconds) {
 
 // A forked child inherits the handler, but no run.
 void on_signal(int number, siginfo_t* info, void* /*context*/) {
+  const Caught& signal = *std::ranges::find(caught, number, &Caught::number);
+  const bool is_passed_on = signal.is_mpis && runs == 0;
+  if (is_passed_on) signal.previous.sa_handler(number);
   const double now_s = std::chrono::duration<double>(Clock::now().time_since_epoch()).count();
   const bool is_overdue = has_teams ? first_signal_s > 0 && now_s - first_signal_s > patience_s
                                     : info->si_code == SI_TIMER;
-  if (getpid() != owner || (runs == 0 && is_overdue)) {
+  if (getpid() != owner || (runs == 0 && is_overdue && !is_passed_on)) {
     std::signal(number, SIG_DFL);
     std::raise(number);
     return;
@@ -79,8 +84,16 @@ void on_signal(int number, siginfo_t* info, void* /*context*/) {
   requested = true;
   ++signals_heard;
   if (first_signal_s == 0) first_signal_s = now_s;
-  if (runs == 0 && !has_teams)
-    set_grace(*std::ranges::find(caught, number, &Caught::number), kGrace_s);
+  if (runs == 0 && !has_teams && !is_passed_on) set_grace(signal, kGrace_s);
+}
+
+bool belongs_to_mpi(const struct sigaction& action) {
+  Dl_info handler{};
+  Dl_info mpi{};
+  return (action.sa_flags & SA_SIGINFO) == 0 &&
+         dladdr(reinterpret_cast<void*>(action.sa_handler), &handler) != 0 &&
+         dladdr(reinterpret_cast<void*>(PMPI_Init), &mpi) != 0 &&
+         handler.dli_fbase == mpi.dli_fbase;
 }
 
 void catch_signals() {
@@ -96,7 +109,9 @@ void catch_signals() {
     set_grace(signal, 0);
     struct sigaction found {};
     sigaction(signal.number, &action, &found);
-    if (found.sa_sigaction != on_signal) signal.previous = found;
+    if (found.sa_sigaction == on_signal) continue;
+    signal.previous = found;
+    signal.is_mpis = belongs_to_mpi(found);
   }
 }
 
@@ -105,7 +120,7 @@ void release_signals() {
   for (const Caught& signal : caught) {
     struct sigaction now {};
     sigaction(signal.number, nullptr, &now);
-    if (now.sa_sigaction == on_signal && signal.previous.sa_handler != SIG_DFL) {
+    if (now.sa_sigaction == on_signal && signal.previous.sa_handler != SIG_DFL && !signal.is_mpis) {
       sigaction(signal.number, &signal.previous, nullptr);
     }
   }

@@ -5,7 +5,9 @@
 
 namespace sbx::launch {
 
-void OtherHosts::hear(const ErrorRelay& errors, const PulseReader& pulses) {
+void OtherHosts::hear(const ErrorRelay& errors, const PulseReader& pulses, pid_t command) {
+  // Any other such process may be a step of a script that goes on to launch ranks.
+  has_every_rank_ |= pulses.has_word((pulse::kLoneRankFile + std::to_string(command)).c_str());
   has_every_rank_ |= pulses.knows_size() && pulses.sees_every_rank();
   has_own_ranks_ |= pulses.has_word(pulse::kRankBegan);
   has_archive_there_ |= errors.has_store_to_test();

@@ -12,7 +12,7 @@ namespace sbx::launch {
 /// What is known of the rest, over all starts of a job.
 class OtherHosts {
  public:
-  void hear(const ErrorRelay& errors, const PulseReader& pulses);
+  void hear(const ErrorRelay& errors, const PulseReader& pulses, pid_t command);
   /// Counts the ranks on this host with that pulse folder. They need not have loaded libsbx.
   void count_own_ranks(const std::filesystem::path& folder);
   /// The stores of ranks that have said nothing yet may then have one too.

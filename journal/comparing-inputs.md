@@ -2,7 +2,7 @@
 
 **Problem.** A resume took a few test states for proof of the same problem. They are proof only for a linear step, and even there a loud source hid a quiet one. Declared inputs were compared only if the run had sums, and only on the same boxes.
 
-**Rule.** Every store has sums of each input. One that differs beyond round-off is refused. A step that is not linear resumes only on declared inputs or a fingerprint. A launcher's restart needs neither, nor does a run that 0.5 began.
+**Rule.** Every store has sums of each input. One that differs beyond round-off is refused. A step that is not linear resumes only on declared inputs or a fingerprint. A launcher's restart needs neither, nor does a run that 0.5 began. But that restart [compares those that are declared](bugs/edit-before-a-launchers-restart.md).
 
 | Option | Outcome |
 | --- | --- |
@@ -22,6 +22,7 @@ The *ranges* are the lowest and highest value in each of 32 bins. No layout move
 | Finding | Example | Outcome |
 | --- | --- | --- |
 | Certain | A sum is off by over 2e-6 of its norm, in an order that is known | Refused, also under a fingerprint |
+| Scaled | A few shared reals have changed by [the ratio of the boxes](bugs/box-length-taken-for-an-edit.md) | Refused, but for a launcher's restart, or a fingerprint where the probes suffice |
 | Likely | On other boxes, other ranges, or another whole number that all ranks share | Needs a fingerprint |
 | Possible | Only the roots differ; the same values in another order; other names; untyped bytes that may be round-off | Needs one, unless the step is linear, never changes and sums nothing |
 

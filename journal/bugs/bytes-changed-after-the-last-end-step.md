@@ -13,4 +13,4 @@ That refused a sound loop which sets a clock before its test (`clock_set_before_
 
 **Cost.** One `save` and one checksum of each item in each step. With 16 MiB each of state and image, the median CPU time of `end_step` went from 3.8 to 8.8 ms. Each is one run, on one rank of a busy machine.
 
-**Still unseen.** Terms after `end_step`, if the loop's last step has none (`term_after_some_end_steps_lost`), or if the same `Bytes` also change before it. [The cut of a loop on `end_step`](../the-cut-of-a-loop-on-end-step.md) says why.
+**Still unseen.** Terms after `end_step`, if the same `Bytes` also change before it. Those of a loop whose last step has none are [seen at a resume](term-after-some-end-steps.md). [The cut of a loop on `end_step`](../the-cut-of-a-loop-on-end-step.md) says why.

@@ -1,8 +1,12 @@
 #include "base/fiber.hpp"
 
 #include <sys/mman.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <new>
 #include <utility>
 
@@ -26,32 +30,51 @@ namespace sbx::base {
 namespace {
 
 /// Twice a main thread's usual stack. Only the pages that are touched take memory.
-constexpr std::size_t kStackBytes = 16 << 20;
+constexpr std::size_t kLeastStackBytes = 16 << 20;
+constexpr std::size_t kMostStackBytes = std::size_t{4} << 30;
 constexpr std::size_t kGuardBytes = 1 << 20;
 
 /// `makecontext` can pass no pointer.
 thread_local Fiber* resumed = nullptr;
 
-void unmap_stack(void* memory) { munmap(memory, kGuardBytes + kStackBytes); }
+std::size_t limit_of(int resource) {
+  rlimit limit{};
+  getrlimit(resource, &limit);
+  return limit.rlim_cur;
+}
 
-void* map_stack() {
-  void* memory = mmap(nullptr, kGuardBytes + kStackBytes, PROT_NONE,
-                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
+// Where even untouched pages count against a limit, most of that is left to the program.
+std::size_t stack_bytes() {
+  constexpr int kNeverOvercommit = 2;
+  std::size_t room = std::min(limit_of(RLIMIT_AS), limit_of(RLIMIT_DATA));
+  int policy = 0;
+  std::ifstream("/proc/sys/vm/overcommit_memory") >> policy;
+  if (policy == kNeverOvercommit) {
+    room = std::min<std::size_t>(
+        room, sysconf(_SC_PHYS_PAGES) / sysconf(_SC_NPROCESSORS_CONF) * sysconf(_SC_PAGESIZE));
+  }
+  const std::size_t wanted = std::min(limit_of(RLIMIT_STACK), room / 8);
+  return std::clamp(wanted / kGuardBytes * kGuardBytes, kLeastStackBytes, kMostStackBytes);
+}
+
+std::shared_ptr<void> map_stack(std::size_t bytes) {
+  void* memory = mmap(nullptr, bytes, PROT_NONE,
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK | MAP_NORESERVE, -1, 0);
   if (memory == MAP_FAILED) throw std::bad_alloc();
-  return memory;
+  return {memory, [bytes](void* mapped) { munmap(mapped, bytes); }};
 }
 
 }  // namespace
 
-Fiber::Fiber(std::function<void()> work)
-    : work_(std::move(work)), memory_(map_stack(), unmap_stack) {
+Fiber::Fiber(std::function<void()> work) : work_(std::move(work)) {
+  own_.stack_bytes = stack_bytes();
+  memory_ = map_stack(kGuardBytes + own_.stack_bytes);
   void* stack = static_cast<std::byte*>(memory_.get()) + kGuardBytes;
-  if (mprotect(stack, kStackBytes, PROT_READ | PROT_WRITE) != 0) throw std::bad_alloc();
+  if (mprotect(stack, own_.stack_bytes, PROT_READ | PROT_WRITE) != 0) throw std::bad_alloc();
   own_.stack = stack;
-  own_.stack_bytes = kStackBytes;
   getcontext(&own_.context);
   own_.context.uc_stack.ss_sp = const_cast<void*>(own_.stack);
-  own_.context.uc_stack.ss_size = kStackBytes;
+  own_.context.uc_stack.ss_size = own_.stack_bytes;
   makecontext(&own_.context, enter, 0);
   if (__tsan_create_fiber != nullptr) own_.handle = __tsan_create_fiber(0);
 }

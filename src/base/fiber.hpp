@@ -12,7 +12,7 @@
 namespace sbx::base {
 
 /// It runs on the thread that resumes it. Each switch acts as a call or a return does: the
-/// floating-point environment and the signal mask go along.
+/// floating-point environment and the signal mask go along. Its stack follows `ulimit -s`.
 class Fiber {
  public:
   explicit Fiber(std::function<void()> work);
@@ -40,7 +40,7 @@ class Fiber {
   void arrive(Side& from, void* fake_stack);
 
   std::function<void()> work_;
-  std::unique_ptr<void, void (*)(void*)> memory_;
+  std::shared_ptr<void> memory_;
   Side own_;
   Side caller_;
   std::fenv_t arithmetic_{};

@@ -51,6 +51,10 @@ void Saver::after_loop() {
   if (inner_.is_asked && everywhere(open_.is_sealed())) save_at_seal();
 }
 
+void Saver::amend_held_save(std::int64_t step, std::vector<std::byte> ledger) {
+  if (kept_.holds_commit() && offered_.step == step) offered_.ledger = std::move(ledger);
+}
+
 void Saver::save_at_seal() {
   const auto is_saved = [](const OpenRun* run) {
     return run->saver() == nullptr || (run->is_saved() && !run->saver()->owes_save_);

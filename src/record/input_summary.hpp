@@ -69,6 +69,8 @@ struct InputSummaries {
   std::uint64_t boxes = 0;   ///< A digest.
   std::int64_t last_step = 0;
   std::vector<InputSummary> inputs{};  ///< In the order of their names.
+  /// Of the largest array's boxes, by axis. It is 0 where they differ.
+  std::vector<std::int64_t> extents{};
   static auto fields(auto& s) { return std::tie(s.is_declared, s.boxes, s.last_step, s.inputs); }
 };
 

@@ -27,8 +27,9 @@ class FiniteResults {
   /// Collective.
   template <class T>
   void require_no_nan(const std::string& name, std::span<const T> values) const;
+  /// A stream's reals `may_be_swapped` into another byte order.
   template <class T>
-  void require_no_nan(const Field<T>& field) const;
+  void require_no_nan(const Field<T>& field, bool may_be_swapped = false) const;
 
   /// A loop may end after any step, and never call `finish`. If the process is about to exit with 0
   /// while a run has a `complaint`, it prints that and exits with 70. An empty one withdraws it.

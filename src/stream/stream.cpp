@@ -8,6 +8,9 @@ namespace {
 
 using Kind = stream::Share::Kind;
 
+/// A program may put its reals into its file's byte order.
+constexpr bool kMayBeSwapped = true;
+
 /// It has no values unless `data` consists of reals of this type.
 template <class T>
 Field<T> reals_of(const std::string& name, const Stream::Data& data, Box box, Halo halo) {
@@ -31,8 +34,8 @@ Stream::Stream(Run& run, const std::filesystem::path& file) {
   require_no_nan_ = [&results = run::finite_results_of(run), name = file.filename().string()](
                         const Data& data, const Box& box, const Halo& halo) {
     data.real_bytes == sizeof(float)
-        ? results.require_no_nan(reals_of<float>(name, data, box, halo))
-        : results.require_no_nan(reals_of<double>(name, data, box, halo));
+        ? results.require_no_nan(reals_of<float>(name, data, box, halo), kMayBeSwapped)
+        : results.require_no_nan(reals_of<double>(name, data, box, halo), kMayBeSwapped);
   };
 }
 

@@ -149,6 +149,36 @@ bool lie_within(std::span<const ValueRange> some, std::span<const ValueRange> ot
       some, [&](const ValueRange& range) { return is_known(range.low) && is_known(range.high); });
 }
 
+/// Of the lengths, areas and volumes of equal boxes, with a node more or less, or with ghost cells.
+std::vector<double> ratios_of_boxes(std::span<const std::int64_t> then,
+                                    std::span<const std::int64_t> now) {
+  std::vector<double> all;
+  for (const double more : {-1, 0, 1, 2, 4, 8}) {
+    std::vector<double> ratios{1};
+    for (std::size_t axis = 0; axis < std::min(then.size(), now.size()); ++axis) {
+      if (then[axis] == 0 || now[axis] == 0) continue;
+      const double ratio =
+          (static_cast<double>(now[axis]) + more) / (static_cast<double>(then[axis]) + more);
+      for (std::size_t i = 0, count = ratios.size(); i < count && std::isnormal(ratio); ++i)
+        ratios.push_back(ratio * ratios[i]);
+    }
+    all.insert(all.end(), ratios.begin(), ratios.end());
+  }
+  return all;
+}
+
+/// A short list has a sum for each number.
+bool is_scaled(const InputForm& then, const InputForm& now, std::span<const double> ratios) {
+  if (now.sums.size() >= InputForm::kSums || then.sums.size() != now.sums.size()) return false;
+  return std::ranges::equal(then.sums, now.sums, [&](double before, double after) {
+    const auto is_near = [=](double value) {
+      return std::abs(after - value) <= kInputShare * std::abs(after);
+    };
+    return std::ranges::any_of(
+        ratios, [&](double ratio) { return is_near(before * ratio) || is_near(before / ratio); });
+  });
+}
+
 /// Compares one input.
 struct Comparer {
   const comm::Communicator* comm;
@@ -157,6 +187,7 @@ struct Comparer {
   const PresentInputs::Reader* read;
   bool has_other_end;
   std::int64_t steps_done;
+  std::span<const double> ratios;  ///< See `ratios_of_boxes`.
 
   [[nodiscard]] Kind on_the_same_boxes() const {
     Kind change = kNone;
@@ -218,6 +249,8 @@ struct Comparer {
         if (order == InputForm::kMaybe) continue;
         // Whole numbers may be a box's sizes or indices. Reals may lie in an order of their own.
         if (!is_real(column)) change = std::min(change, kLikely);
+        if (order == InputForm::kCopies && is_scaled(before, after, ratios))
+          change = std::min(change, kScaled);
         if (order == InputForm::kByNode && have_one_norm(before, after) && has_same_ranges())
           change = kPossible;
         worst = std::max(worst.value_or(kNone), change);
@@ -264,6 +297,10 @@ PresentInputs::PresentInputs(const comm::Communicator& comm, State& state,
     : comm_(&comm),
       readers_(std::move(readers)),
       summaries_{is_declared, comm.all_reduce(state.layout(), MPI_BXOR), last_step} {
+  if (const Part* array = largest_array(state)) {
+    for (const std::int64_t own : array->box.extent)
+      summaries_.extents.push_back(comm.all(comm.all_reduce(own, MPI_MAX) == own) ? own : 0);
+  }
   for (const auto& [name, read] : readers_)
     summaries_.inputs.push_back(summarise(comm, name, read(), largest_array(state)));
 }
@@ -275,18 +312,20 @@ InputChange PresentInputs::change_since(const InputSummaries& stored,
                                                 &InputSummary::name, &InputSummary::name))
     worst = {kPossible, "it has declared other inputs than the store has"};
   const bool has_other_end = summaries_.last_step == 0 || summaries_.last_step != stored.last_step;
+  const auto ratios = ratios_of_boxes(stored.extents, summaries_.extents);
   for (const InputSummary& input : summaries_.inputs) {
     const auto old = std::ranges::find(stored.inputs, input.name, &InputSummary::name);
     if (old == stored.inputs.end()) continue;
-    const Comparer comparer{comm_,         &*old,     &input, &readers_.at(input.name),
-                            has_other_end, steps_done};
+    const Comparer comparer{comm_,         &*old,      &input, &readers_.at(input.name),
+                            has_other_end, steps_done, ratios};
     const int own =
         stored.boxes == summaries_.boxes ? comparer.on_the_same_boxes() : comparer.on_other_boxes();
     // The ranks' sums may differ in their last digits.
     const auto kind = static_cast<Kind>(comm_->all_reduce(own, MPI_MAX));
     if (kind <= worst.kind) continue;
     constexpr std::array kHow{"", "has another size or order, or slightly other values",
-                              "has other values on these ranks", "has other values"};
+                              "has other values on these ranks",
+                              "has changed as the size of the boxes has", "has other values"};
     worst = {kind, fmt::format("the input {} {}", input.name, kHow.at(kind))};
   }
   return worst;

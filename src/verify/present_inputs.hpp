@@ -18,6 +18,7 @@ struct InputChange {
     kNone,
     kPossible,  ///< Round-off, other boxes or more steps are as likely a cause as an edit.
     kLikely,    ///< Unless its values depend on the boxes.
+    kScaled,    ///< Some numbers have changed by just the ratio of the boxes' sizes.
     kCertain,
   };
   Kind kind = kNone;

@@ -43,6 +43,15 @@ bool bends(Trial& trial, const Identity& identity, const LocalSteps::Step& step)
   });
 }
 
+std::string refusal_of(const InputChange& change, std::int64_t steps_done) {
+  return fmt::format(
+      "the store holds another problem: {}. Put that back, or give this run a new folder. But if "
+      "that changes none "
+      "of the {} stored steps, as with a source that is yet to come or the size of a box, set "
+      "SBX_ACCEPT_CHANGED_INPUTS=1 for one start. An input must hold no pointer or unset padding",
+      change.what, steps_done);
+}
+
 }  // namespace
 
 // Local steps alone prove nothing, since an iteration need not converge on copies.
@@ -62,19 +71,20 @@ bool Checks::bends_restored_state(const Identity& identity) {
 }
 
 // A store from before 0.6 has digests only if its run has sums.
-std::string Checks::compare_inputs(const CheckRecord& stored, std::int64_t steps_done) {
+std::string Checks::compare_inputs(const CheckRecord& stored, std::int64_t steps_done,
+                                   bool is_restart) {
   const auto& then = stored.program.inputs;
-  if (!then) return why_other_inputs(stored.program.provenance, subject_.provenance);
+  if (!then)
+    return is_restart ? "" : why_other_inputs(stored.program.provenance, subject_.provenance);
   input_change_ = subject_.inputs->change_since(*then, steps_done);
   has_new_inputs_ = !then->is_declared && subject_.inputs->summaries().is_declared;
   if (subject_.comm->any(base::environment_text("SBX_ACCEPT_CHANGED_INPUTS") == "1"))
     has_new_inputs_ |= std::exchange(input_change_, {}).kind != InputChange::kNone;
-  if (input_change_.kind != InputChange::kCertain) return "";
-  return fmt::format(
-      "the store holds another problem: {}. Give this run a new folder. But if that changes none "
-      "of the {} stored steps, as with a source that is yet to come or the size of a box, set "
-      "SBX_ACCEPT_CHANGED_INPUTS=1 for one start. An input must hold no pointer or unset padding",
-      input_change_.what, steps_done);
+  // An edit may have that ratio too. But nobody chose the boxes of a launcher's restart.
+  auto& kind = input_change_.kind;
+  if (kind == InputChange::kScaled && is_restart) kind = InputChange::kLikely;
+  const bool awaits_probes = kind == InputChange::kScaled && stored.identity.source_step;
+  return kind < InputChange::kScaled || awaits_probes ? "" : refusal_of(input_change_, steps_done);
 }
 
 bool Checks::is_vouched_for() const {
@@ -89,14 +99,17 @@ void Checks::adopt_inputs() {
   if (inputs || subject_.inputs->summaries().is_declared) inputs = subject_.inputs->summaries();
 }
 
-void Checks::require_proof(bool was_linear) {
-  const bool is_linear = was_linear && record_.identity.source_step;
+void Checks::require_proof(bool was_linear, std::int64_t steps_done) {
+  const bool is_linear = was_linear && record_.identity.source_step &&
+                         record_.program.bent_step.value_or(steps_done) >= steps_done;
   if (const auto& [kind, what] = input_change_; kind != InputChange::kNone) {
     const auto& recipe = record_.identity.recipe;
     const auto& findings = steps_ ? steps_ : record_.findings;
     const bool probes_suffice = is_linear && recipe &&
                                 std::ranges::count(recipe->outputs, 1) == 0 &&
                                 !(findings && findings->varies) && !has_sums(subject_.provenance);
+    if (kind == InputChange::kScaled && !probes_suffice)
+      throw checkpoint::ForeignStore(refusal_of(input_change_, steps_done));
     if ((kind > InputChange::kPossible || !probes_suffice) && !is_vouched_for())
       cannot_compare(what);
   }
@@ -118,7 +131,7 @@ bool Checks::lacks_declaration() const {
 bool Checks::will_need_declaration() const {
   const Identity& identity = record_.identity;
   return stores_ && lacks_declaration() && identity.knows_solver() &&
-         identity.why_unidentified.empty() && !identity.source_step;
+         identity.why_unidentified.empty() && (!identity.source_step || record_.program.bent_step);
 }
 
 }  // namespace sbx::run

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "verify/amplitudes.hpp"
+#include "verify/bent_steps.hpp"
 #include "verify/cargoes.hpp"
 #include "verify/certificates.hpp"
 #include "verify/deposits.hpp"
@@ -50,6 +51,12 @@ class StepAnalysis {
     find_exact_items();
     if (can_follow()) write_recipe();
     if (signature_.answer && can_follow()) choose_deposits();
+    if (plan_->seeks_bent_step && linear_ && !kinds_.empty() && can_follow()) {
+      trial_->exchanger().aside([&] {
+        signature_.bent_step =
+            find_bent_step(local_, kinds_, identity_->typical_step, checks_.rungs().front());
+      });
+    }
     if (!linear_ || !findings_->why_exact.empty()) signature_.silence = {};
     return std::move(signature_);
   }
@@ -285,6 +292,7 @@ class StepAnalysis {
       trial_->step(identity_->typical_step);
     });
     if (!can_follow()) return;
+    kinds_ = sweep.by_step(sweep.kinds());
     std::optional stand_ins = sweep.kinds();
     if (affine_) {
       const auto nodes = static_cast<double>(volume(trial_->state()[0].grid));
@@ -463,6 +471,7 @@ class StepAnalysis {
   bool affine_;
   bool linear_ = false;
   bool has_swept_ = false;
+  std::vector<std::int64_t> kinds_;  ///< Of each step, in the sweep.
   LocalSteps local_;
   Cargoes cargoes_{local_};
   Signature signature_;

@@ -30,6 +30,7 @@ struct AnalysisPlan {
   bool prices_follow = true;
   /// If it is not null, it has compared what all the steps send.
   const Findings* cargoes = nullptr;
+  bool seeks_bent_step = false;
 };
 
 /// Where no source fires.
@@ -62,6 +63,7 @@ struct Signature {
   std::optional<Recipe> recipe{};
   Deposits deposits{};  ///< They are yet to be measured.
   OutputPattern pattern{};
+  std::optional<std::int64_t> bent_step{};  ///< See `find_bent_step`.
 
   [[nodiscard]] const std::optional<StepProjections>& like(const Identity& identity) const {
     return identity.by_amplitudes ? of_amplitudes : of_sweep;

@@ -7,8 +7,8 @@
 #include <cmath>
 #include <utility>
 
-#include "base/arithmetic.hpp"
 #include "base/assert.hpp"
+#include "base/no_traps.hpp"
 #include "base/stopwatch.hpp"
 #include "exchange/choice/price.hpp"
 #include "pulse/pulse.hpp"
@@ -91,10 +91,7 @@ void Trial::add_probe(std::span<const double> sizes, double amplitude, std::uint
 // A test state may overflow where a real one never does, so nothing traps.
 template <class Call>
 auto Trial::call_solver(const Call& call) const {
-  const base::DefaultArithmetic ours;
-  std::fenv_t trapping;
-  std::fesetenv(&subject_.arithmetic);
-  std::feholdexcept(&trapping);
+  const base::NoTraps arithmetic(subject_.arithmetic);
   pulse::checking(name_of(subject_.progress->phase()), subject_.progress->test_steps());
   return call();
 }

@@ -145,4 +145,27 @@ def check_declarations() -> None:
         assert WORLD.rank > 1 or resumed_at[-1] == 8
 
 
+def check_restarts() -> None:
+    os.environ["SBX_JOB"] = "job"
+    starts = [(2, 0.1, ""), (2, 0.3, "input model"), (3, 0.3, "input model"), (3, 0.1, "")]
+    for number, (ranks, friction, words) in enumerate(starts):
+        os.environ["SBX_JOB_START"] = str(number)
+        refusal = start("job", (ranks, 1), lambda: (friction, 240 / ranks), 8 + number)
+        expect(refusal, words, number)
+
+
+def check_box_sizes() -> None:
+    def sizes(parts: Parts) -> list[float]:
+        x, y, z = box_of(parts).extent
+        return [20.0 * x, 20.0 * (y - 1), 1 / (x * y * z)]
+
+    for is_linear in True, False:
+        name = str(is_linear)
+        expect(start(name, (2, 1), lambda: sizes((2, 1)), 8, is_linear), "", "first")
+        expect(start(name, (3, 1), lambda: sizes((3, 1)), 9, is_linear), "model", "no word")
+        for last, parts in enumerate([(3, 1), (2, 2), (1, 1)], 9):
+            refusal = start(name, parts, lambda: sizes(parts), last, is_linear, "shot")
+            expect(refusal, "" if is_linear else "CHANGED_INPUTS", parts)
+
+
 globals()["check_" + sys.argv[2]]()

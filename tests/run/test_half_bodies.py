@@ -26,6 +26,37 @@ def test_a_term_after_end_step_is_refused_in_a_loop_that_ends_early(tmp_path: Pa
           tmp_path)
 
 
+def test_a_resume_that_skips_a_term_after_some_end_steps_is_refused(tmp_path: Path) -> None:
+    check("""
+    def start(kind, when, kill):
+        u[...], v[...], total = 0, 1, np.zeros(1)
+        def add(n):
+            if n % 10 == 9: (total if kind == "bytes" else v)[...] += comm.rank
+        with (contextlib.suppress(Killed),
+              open_run(kind + when, 15, checkpoint_every_steps=1000) as run):
+            run.protect_field("u", u, *where)
+            run.protect_image("image", v, *where)
+            protect_sum(run, "total", total)
+            frames = sbx.Series(run, "frames", u.dtype, *where)
+            first = run.restore()
+            assert first == (0 if kill else 10)
+            for n in range(first, 15):
+                if n == kill: raise Killed
+                if when == "top": add(n - 1)
+                u[...] += 1
+                if kind == "frames": frames.append(n + 1, u)
+                if when == "before": add(n)
+                if n in (9, 10): run.save_next()  # The second waits for the first.
+                run.end_step()
+                if when == "after": add(n)
+            run.finish()
+    for kind in "image", "bytes", "frames":
+        for when in "top", "before", "after":
+            start(kind, when, 11)
+            wanted = "the checkpoint lacks it" if when == "after" else "no refusal"
+            assert wanted in refusal(start, kind, when, None), (kind, when)""", tmp_path)
+
+
 def test_a_clock_may_be_set_before_the_test_but_no_term_be_skipped(tmp_path: Path) -> None:
     check("""
     def start(kind, kill):

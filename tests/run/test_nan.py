@@ -79,6 +79,28 @@ def test_a_movie_in_another_byte_order_is_read_too(tmp_path: Path) -> None:
     assert 'allow_nan("movie")' in start(tmp_path, "big_endian", "movie", code=70)
 
 
+@pytest.mark.parametrize("last", ["1", "nan", "inf"])
+def test_so_is_one_whose_bytes_the_program_has_swapped(last: str, tmp_path: Path) -> None:
+    program = """if True:
+    import sys, numpy as np, sbx
+    from mpi4py import MPI
+    comm, out = MPI.COMM_WORLD, sys.argv[1]
+    u = np.random.default_rng(1).random((32, 32, 32))
+    with (sbx.exit_on_error(),
+          sbx.Run(comm, steps=1, checkpoint_folder=out, checkpoint_copies=1) as run):
+        where = u.shape, ((0, 0, 0), u.shape)
+        run.protect_field("u", u, *where)
+        movie = sbx.Stream(run, "movie")
+        run.restore()
+        for frame in u.astype("f4"), u.copy():
+            frame[-1, -1, -1] = float(sys.argv[2])
+            assert np.isnan(frame.byteswap()).any()
+            movie.append_field(1, frame.byteswap(), *where)
+        run.end_step()
+        run.finish()"""
+    mpirun([PYTHON, "-c", program, tmp_path, last], [1], 0 if last == "1" else 70)
+
+
 def test_a_marker_is_declared_for_one_result_alone(tmp_path: Path) -> None:
     assert 'allow_nan("image")' in start(tmp_path, "declared", "image", "frames", code=70)
 

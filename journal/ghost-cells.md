@@ -50,7 +50,7 @@ Comparing their bits lost: the benchmark turns a wall's 0 into -0, which then be
 The energy may be asked for by the clock, and may fill ghosts. So an exact run puts them back after it.
 
 A resume's checks must have the ghosts that the first start's had. With the restored ones, a `step(n)` that reads the ghosts of its body was refused as another problem. So sbx's own loops are examined with the initial ghosts.
-A loop on `end_step` may set its walls after the restore, so there it is still open (`ghosts_of_the_body_in_own_loop`).
+A loop on `end_step` may set its walls after the restore, so [it keeps those](bugs/ghosts-of-the-body-in-own-loop.md).
 
 On other boxes the saved ghosts fit nowhere. Those within the grid become NaN, and so do those beyond a face at which any had changed. Four steps are then taken with three fills, and a difference
 is refused before anything is saved. The old boxes still resume.

@@ -12,3 +12,5 @@ A model that tested 0.4 found it (`sampled_image_taken_for_swap`), in 0.3 too. A
 
 A model looked at that again (`image_in_every_second_step`). Saving only after whole beats would be right for an image and for a scratch buffer that takes turns with it. But a leapfrog solver that protects only one of its two swapped
 levels shows the same bytes in the same steps, and would then resume wrongly where it is refused today. A stop or a `finish` cannot wait for the beat either. It was not built.
+
+[Comparing the step after a checkpoint](small-swapped-field.md) does not free it either. In every second step, that leapfrog writes only its unprotected level, so its resume shows the same bytes as the image's.

@@ -13,4 +13,4 @@ A transform before the end of the first step stops counting at the second, unles
 
 **Cost.** A sound array of either kind needs `in_space` to resume on other ranks. Its first save says so.
 
-**Still unseen.** Modes that are stored with their axes in another order, so that their boxes are those of space. And such an overwritten field in a checkpoint of step 1.
+**Still unseen.** Modes that are stored with [their axes in another order](modes-with-other-axes.md), if their boxes are those of space. And such an overwritten field in a checkpoint of step 1.

@@ -16,4 +16,4 @@ Before Python 3.13, reading a frame's variables leaves a copy in it, which would
 
 **Cost.** With two tiny arrays and a store, the median CPU time of `end_step` went from 7 to 31 µs, in one run each on a busy machine.
 
-**Still unseen.** While the scope keeps another name for the old array: one that has also changed in place, or a `solve` with no output after its last step.
+[A second name for the old array](sum-rebound-through-a-second-name.md) hid some more.

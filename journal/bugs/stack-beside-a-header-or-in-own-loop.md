@@ -29,7 +29,8 @@ A time stamp must be restored and a stack must not. That is a doubt, which is re
 changes most of the stack, and for a shot that is put in front of the only one. A loop on `end_step` whose stack is summed between the runs is not doubted at all, since it looks like one that resets its buffer.
 
 A buffer of traces that each such loop overwrites, a sample in each step, is now refused as a stack (`reused_traces_refused`), as it was under `solve`. After the first step it looks like a stack with a sparse term.
-That is a cost of this fix, which a model that tested it found. It was kept, since the old bug was a wrong answer. No mend was tried.
+That is a cost of this fix, which a model that tested it found. It was kept, since the old bug was a wrong answer. No test can tell the two apart: `traces[n] += x` and `traces[n] = y` leave the same bytes after every step if `y` is that sum,
+and a start that opens the finished shot alone takes no step. The first must be refused and the second not. Clearing the buffer before `restore` says which it is.
 
 **Tests.** `test_a_stack_is_known_beside_a_header_and_in_a_loop_on_end_step` and `test_nor_for_one_that_the_program_changes_between_the_runs`. `test_a_shots_own_image_is_not_taken_for_such_a_stack` has two sound programs near them.
 

@@ -12,4 +12,4 @@ Scripts: `swapped_plume_beside_a_constant`, found by a model that tested 0.5 (le
 
 **Cost.** Such an output needs `calibrate` or `protect_image`, if the run ends while all other arrays stand still and none is 0.
 
-**Still unseen.** In the other languages and with no `calibrate`, such a plume beside an array that changes, or is 0. It looks just like a well's output. Nor is it seen in a last start of only a few steps.
+Beside an array that changes, or is 0, such a plume is [seen only at a resume](small-swapped-field.md).

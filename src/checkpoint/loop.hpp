@@ -31,8 +31,9 @@ constexpr double most_restart_error(double energy, double tolerance) {
   return std::min(tolerance * tolerance * energy, codec::error_that_keeps(energy));
 }
 
-/// Whether the client has yet to take the step after a save. Collective.
-using BetweenSteps = std::function<bool()>;
+/// Whether the client has yet to take the step after a save. It is given the name of a result that
+/// is being read and replaced, if that is why it is asked. Collective.
+using BetweenSteps = std::function<bool(const std::string&)>;
 
 class Loop {
  public:

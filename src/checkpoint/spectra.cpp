@@ -83,12 +83,27 @@ bool fits_some_modes(const SpectrumLayout& layout, const Item& item, const Box& 
   const Index3& grid = layout.grid;
   if (item.grid[0] == grid[0] && item.grid[1] == grid[1] && item.grid[2] % grid[2] == 0)
     return false;
-  for (std::size_t axis = 0; axis < 3 && volume(box.extent) > 0; ++axis) {
-    const std::int64_t most =
-        layout.is_split.at(axis) ? layout.extent[axis] * (axis == 2 ? 2 : 1) : 0;
-    if (box.extent[axis] != item.grid[axis] && box.extent[axis] > most) return false;
-  }
-  return true;
+  const bool is_within_grid = item.grid[0] <= grid[0] && item.grid[1] <= grid[1] &&
+                              item.grid[2] <= grid[2] * (item.is_complex ? 2 : 1);
+  // For each of its axes, the FFT's. Another order counts only if two moved axes are whole, and the
+  // array is no window of space.
+  std::array<std::size_t, 3> order{0, 1, 2};
+  do {
+    bool fits = true;
+    int moved = 0;
+    for (std::size_t axis = 0; axis < 3; ++axis) {
+      const std::size_t own = order.at(axis);
+      const std::int64_t most =
+          layout.is_split.at(own) ? layout.extent[own] * (axis == 2 ? 2 : 1) : 0;
+      fits &= box.extent[axis] == item.grid[axis] || box.extent[axis] <= most;
+      const std::int64_t count = item.grid[axis] / (axis == 2 && item.is_complex ? 2 : 1);
+      const bool is_whole = count == grid[own] || (own == 2 && count == grid[2] / 2 + 1);
+      moved += own != axis && is_whole ? 1 : 0;
+    }
+    const bool is_plausible = std::ranges::is_sorted(order) || (moved >= 2 && !is_within_grid);
+    if (is_plausible && (fits || volume(box.extent) == 0)) return true;
+  } while (std::ranges::next_permutation(order).found);
+  return false;
 }
 
 bool departs_from_space(const SpectrumLayout& layout, const Item& item, const Box& box) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/serial.hpp"
 #include "verify/identity.hpp"
@@ -126,7 +127,7 @@ const StoredGhosts* Ghosts::own_share(std::size_t array) {
   return nullptr;
 }
 
-void Ghosts::after_restore() {
+void Ghosts::after_restore(bool is_clients_loop) {
   if (!has_halo_ || comm_->all_reduce(std::ssize(shares_), MPI_MAX) == 0) return;
   constexpr std::uint64_t kHasMoved = 1 << 27;  // Above the regions.
   constexpr std::uint64_t kHasNewValues = 1 << 28;
@@ -150,6 +151,7 @@ void Ghosts::after_restore() {
     }
   }
   shares_.clear();
+  if (is_clients_loop) restored_ = state_->ghosts();
   has_lost_cells_ = has_erased_cells();
   // Test steps cover only the step. Output has side effects, so sbx cannot call it twice.
   if (has_lost_cells_ && !may_erase_) {
@@ -209,6 +211,34 @@ void Ghosts::with_initial(const std::function<void()>& work) {
   keep_during([&] {
     for (std::size_t array = 0; array < initial_.size(); ++array)
       state_->set_ghosts(array, initial_[array]);
+    work();
+  });
+}
+
+void Ghosts::with_those_of_first_start(std::optional<std::uint64_t>& set_late, bool is_first_start,
+                                       const std::function<void()>& work) {
+  const auto restored = std::exchange(restored_, {});
+  if (has_halo_ && is_first_start) {
+    std::uint64_t regions = 0;
+    for (std::size_t array = 0; array < initial_.size(); ++array)
+      regions |= changes(array).grid_regions;
+    set_late = comm_->all_reduce(regions, MPI_BOR);
+  }
+  if (is_first_start || !set_late || restored.empty()) return work();
+  keep_during([&, regions = *set_late] {
+    for (std::size_t array = 0; array < restored.size(); ++array) {
+      const Part& part = (*state_)[array];
+      auto ghosts = state_->ghosts(array);
+      for_each_cell(part, ghosts, [&](auto& value, std::size_t number, const Index3& place) {
+        const std::size_t at = number * sizeof value;
+        const std::uint64_t region = region_of(place, part.box.origin, part.grid);
+        const bool is_new_wall = region != 1U << kMiddleRegion &&
+                                 std::memcmp(&ghosts[at], &restored[array][at], sizeof value) != 0;
+        if ((region & regions) == 0 && !is_new_wall)
+          std::memcpy(&value, &initial_[array][at], sizeof value);
+      });
+      state_->set_ghosts(array, ghosts);
+    }
     work();
   });
 }

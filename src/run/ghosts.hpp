@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -43,9 +44,13 @@ class Ghosts {
   [[nodiscard]] Bytes item();
   /// Puts the saved ones back. On other boxes, it erases those that an unbroken run might have
   /// changed, or throws `Exit::bad_input` if it may not.
-  void after_restore();
+  void after_restore(bool is_clients_loop);
   /// Calls `work` with the ghosts that the program began with, which a first start's checks had.
   void with_initial(const std::function<void()>& work);
+  /// The same for a loop on `end_step`, which may set its walls after the restore. Its first start
+  /// notes the regions of the grid that it has `set_late`. An older store does not know them.
+  void with_those_of_first_start(std::optional<std::uint64_t>& set_late, bool is_first_start,
+                                 const std::function<void()>& work);
   /// For a second pass.
   void start_over();
   /// It sends nothing.
@@ -89,6 +94,7 @@ class Ghosts {
   std::int64_t tested_steps_ = 0;  ///< In this start.
   std::int64_t first_untested_step_ = 0;
   std::vector<std::vector<std::byte>> initial_;
+  std::vector<std::vector<std::byte>> restored_;  ///< Until a client's loop is checked.
   std::vector<std::uint64_t> initial_digests_;
   std::vector<std::vector<StoredGhosts>> shares_;  ///< Of each rank whose heir this one is.
   std::vector<std::uint64_t> tested_regions_;

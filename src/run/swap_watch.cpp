@@ -59,6 +59,11 @@ void SwapWatch::before_finish() {
   if (awaits_finish_) judge(true);
 }
 
+bool SwapWatch::has_woken(std::size_t array) const {
+  return steps_ >= 2 && comm_->any(changes_[array][0].ranks > 0) &&
+         comm_->all(changes_[array][1].ranks == 0);
+}
+
 // A source or a boundary may touch the buffer whose turn it is not. So an array also rests if a
 // step changes none of its samples, and another step many.
 auto SwapWatch::patterns() const -> std::vector<Pattern> {

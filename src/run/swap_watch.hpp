@@ -22,6 +22,8 @@ class SwapWatch {
   void after_step(bool before_checkpoint, std::span<const std::uint64_t> digests);
   /// Collective. Settles a judgement that has waited for that.
   void before_finish();
+  /// Collective. Whether the last step has changed that array, and the one before has not.
+  [[nodiscard]] bool has_woken(std::size_t array) const;
 
  private:
   static constexpr std::uint64_t kMostSteps = 12;

@@ -298,8 +298,11 @@ PresentInputs::PresentInputs(const comm::Communicator& comm, State& state,
       readers_(std::move(readers)),
       summaries_{is_declared, comm.all_reduce(state.layout(), MPI_BXOR), last_step} {
   if (const Part* array = largest_array(state)) {
-    for (const std::int64_t own : array->box.extent)
-      summaries_.extents.push_back(comm.all(comm.all_reduce(own, MPI_MAX) == own) ? own : 0);
+    const auto [x, y, z] = array->box.extent;
+    std::array most{x, y, z, -x, -y, -z};
+    comm.start_all_reduce(std::span<std::int64_t>(most), MPI_MAX).wait();
+    for (std::size_t axis = 0; axis < 3; ++axis)
+      summaries_.extents.push_back(most.at(axis) == -most.at(axis + 3) ? most.at(axis) : 0);
   }
   for (const auto& [name, read] : readers_)
     summaries_.inputs.push_back(summarise(comm, name, read(), largest_array(state)));

@@ -416,6 +416,14 @@ class StepAnalysis {
     if (linear_)
       answers_[identity_->typical_step] = checks_.projection_of(checks_.typical_answer());
     const auto large = affine_ ? std::optional(identity_->large_amplitude) : std::nullopt;
+    std::map<std::int64_t, Tiles> early;
+    for (const std::int64_t n : std::span(kinds_).first(linear_ ? 0 : identity_->typical_step)) {
+      if (!early.contains(n)) {
+        answers_[n] =
+            checks_.projection_of(early.emplace(n, checks_.answer(n, large)).first->second);
+      }
+      signature_.early_answers.push_back(early.at(n));
+    }
     std::vector<Projection> answers;
     for (const std::int64_t n : *stand_ins) {
       if (!answers_.contains(n)) answers_[n] = checks_.projection_of(checks_.answer(n, large));
@@ -435,8 +443,33 @@ class StepAnalysis {
     const Identity* stored = plan_->stored;
     if (stored == nullptr || stored->by_amplitudes) return;
     const bool by_last = by_first && !stored->outline;
-    if (by_last || has_missed_sources(*stored))
+    const bool had_others =
+        affine_ && answer_as_shorter_run(sweep, stored->projected_steps, answers);
+    if (by_last || had_others || has_missed_sources(*stored))
       signature_.as_stored = by(local_.as_for(*stored), by_last ? kinds : steps);
+  }
+
+  // A source drowns the sweep's probe, so a step that sets a node is of one kind with a step that
+  // adds the same value. The last stands for both, and a shorter run may have had the other.
+  bool answer_as_shorter_run(const Sweep& sweep, std::int64_t steps,
+                             std::vector<Projection>& answers) {
+    const double amplitude = linear_ ? local_.loud() : identity_->large_amplitude;
+    const auto digest_of = [&](std::int64_t n) {
+      local_.load_probe(amplitude);
+      return local_.take(amplitude, [&] { trial_->step(n); }).digest;
+    };
+    std::map<std::int64_t, std::int64_t> lasts;
+    for (std::int64_t n = 0; n < std::min(steps, last_step_); ++n) lasts[kinds_[n]] = n;
+    bool has_others = false;
+    for (std::size_t kind = 0; kind < answers.size(); ++kind) {
+      const std::int64_t now = sweep.kinds()[kind];
+      if (now < steps || !lasts.contains(now)) continue;
+      const std::uint64_t digest = digest_of(now);
+      if (trial_->subject().comm->all(digest_of(lasts[now]) == digest)) continue;
+      answers[kind] = checks_.projection_of(checks_.answer(lasts[now], amplitude));
+      has_others = true;
+    }
+    return has_others;
   }
 
   /// By a step other than the typical one, or too faintly for `matters`.

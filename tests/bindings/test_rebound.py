@@ -33,6 +33,17 @@ def test_a_sum_that_is_bound_anew_is_refused(tmp_path: Path) -> None:
             assert "bound its name" in refusal(start, loop, body, kind)""", tmp_path)
 
 
+def test_so_is_one_that_began_in_place_or_has_no_last_output(tmp_path: Path) -> None:
+    check(LOOPS + """
+    for loop in LOOPS:
+        body = "stack[0] += u == 1; image = image + u"
+        assert "bound its name" in refusal(start, loop, body, "image")
+    for first, last in ("run.output_steps(2)", ""), ("pass", "; n == 5 and run.end_here()"):
+        body = "stack; image = image + u" + last
+        assert "bound its name" in refusal(start, f"{first}\\n {LOOPS[2]}", body, "image")""",
+          tmp_path)
+
+
 def test_a_name_may_be_reused_or_copied_back(tmp_path: Path) -> None:
     check(LOOPS + """
     for loop in LOOPS:

@@ -57,6 +57,29 @@ def test_a_resume_that_skips_a_term_after_some_end_steps_is_refused(tmp_path: Pa
             assert wanted in refusal(start, kind, when, None), (kind, when)""", tmp_path)
 
 
+def test_a_kept_sum_may_be_updated_while_the_state_stands_still(tmp_path: Path) -> None:
+    check("""
+    def start(when, kill):
+        def add(n):
+            v[...] = 0
+            if n > 0: run.recall("sum", v, *where)
+            run.keep("sum", v + 1, *where)
+        with contextlib.suppress(Killed), open_run(when, 9, checkpoint_every_steps=1000) as run:
+            run.protect_field("u", u, *where)
+            for n in range(run.restore(), 9):
+                if n == kill: raise Killed
+                if when == "before": add(n)
+                if n in (3, 4): run.save_next()
+                run.end_step()
+                if when == "after": add(n)
+            run.finish()
+            run.recall("sum", v, *where)
+            assert np.all(v == 9)
+    for when, wanted in ("before", "no refusal"), ("after", "the checkpoint lacks it"):
+        start(when, 5)
+        assert wanted in refusal(start, when, None)""", tmp_path)
+
+
 def test_a_clock_may_be_set_before_the_test_but_no_term_be_skipped(tmp_path: Path) -> None:
     check("""
     def start(kind, kill):

@@ -63,6 +63,30 @@ def test_a_constant_does_not_excuse_a_small_field_that_is_swapped(tmp_path: Path
     assert "does not change in every step" in refusal(start)""", tmp_path)
 
 
+def test_nor_does_a_resume_begin_from_its_older_buffer(tmp_path: Path) -> None:
+    check("""
+    def start(kind, kill):
+        u[...] = v[...] = 0
+        u[0, 0, 0], wind, pair = 1, np.ones(u.shape), [u, v]
+        with contextlib.suppress(Killed), open_run(kind, 20, checkpoint_every_steps=1000) as run:
+            run.protect_field("u", u, *where)
+            run.protect_field("wind", wind, *where)
+            for n in range(run.restore(), 20):
+                if n == kill: raise Killed
+                wind *= 0.99
+                if kind == "by_number": pair = [u, v][::1 - n % 2 * 2]
+                if kind != "output": pair[1][...] = pair[0] * wind
+                if kind == "output" and n % 2: u[0, 0, 0] = wind[0, 0, 0]
+                pair.reverse()
+                if n in (8, 9): run.save_next()
+                run.end_step()
+            run.finish()
+    for kind in "swapped", "by_number", "output":
+        start(kind, 10)
+        wanted = "no refusal" if kind == "output" else "other values in u"
+        assert wanted in refusal(start, kind, None), kind""", tmp_path)
+
+
 def test_a_partner_takes_an_exact_run_with_no_store_back_to_its_start(tmp_path: Path) -> None:
     check("""
     import itertools
@@ -111,5 +135,26 @@ def test_some_modes_and_a_spectrum_over_its_field_stay_on_their_ranks(tmp_path: 
     start("surface")
     for kind, why in ("modes", "plane is split among"), ("over", "psi has the size of"):
         assert (why if comm.size != 3 else "no refusal") in refusal(start, kind), kind"""
+    for machines in 3, 2:
+        check(program, tmp_path, machines=machines)
+
+
+def test_so_do_modes_whose_axes_are_in_another_order(tmp_path: Path) -> None:
+    program = """
+    grid, box = (6, 12, 4), ((6 // comm.size * comm.rank, 0, 0), (6 // comm.size, 12, 4))
+    def start():
+        with open_run("run") as run:
+            fft = run.plan_fft(np.complex128, grid, [1.0] * 3, box)
+            psi, spectrum = np.ones(box[1], complex), np.zeros(fft.spectrum_shape, complex)
+            run.protect_field("psi", psi, grid, box)
+            plane = np.zeros(spectrum[:, :, :1].swapaxes(0, 1).shape)
+            origin = (len(plane) * comm.rank, 0, 0)
+            run.protect_image("plane", plane, (12, 6, 1), (origin, plane.shape))
+            run.restore()
+            for n in range(3):
+                fft.forward(psi, spectrum)
+                run.end_step()
+            run.finish()
+    assert ("plane is split among" if comm.size != 3 else "no refusal") in refusal(start)"""
     for machines in 3, 2:
         check(program, tmp_path, machines=machines)

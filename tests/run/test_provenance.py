@@ -83,8 +83,8 @@ def test_a_new_folder_does_not_go_on_from_other_sums(condition: str, weight: str
     assert image in launch(tmp_path, edited, tmp_path / "b", "20", weight, "named").split()
 
 
-def test_the_launchers_restart_compares_neither(tmp_path: Path) -> None:
-    # The first start fails after step 10, and leaves the next another text and another input.
+def test_the_launchers_restart_compares_only_the_inputs(tmp_path: Path) -> None:
+    # The first start fails after step 10, and leaves the next another text.
     program = "is_again = False\n" + PROGRAM.replace("CONDITION", "1") + """
 if not is_again:
     text = open(__file__).read()
@@ -95,6 +95,8 @@ if not is_again:
     comm.Barrier()
     comm.Abort(70)
 """
-    program = program.replace("float(weight)", "1.0 + is_again")
     program = program.replace("int(steps)", "20 if is_again else 10")
-    assert "365" in launch(tmp_path, program, tmp_path / "out", "0", "0").split()
+    assert "210" in launch(tmp_path, program, tmp_path / "out", "0", "1").split()
+    program = program.replace("float(weight)", "1.0 + is_again")
+    with pytest.raises(AssertionError, match="the input weights has other values"):
+        launch(tmp_path, program, tmp_path / "edited", "0", "1")

@@ -46,10 +46,11 @@ def globals_in(code: CodeType, module: dict[str, Any]) -> dict[str, object]:
     return {name: module[name] for name in code.co_names if name in module}
 
 
-def assignments_in(code: CodeType) -> dict[str, bool]:
-    """For each variable or attribute that it binds, whether a line makes it from itself."""
+def assignments_in(code: CodeType) -> dict[str, list[bool]]:
+    """For each binding of a variable or attribute, whether its line makes it from itself."""
     read: set[object] = set()
-    bound: dict[str, bool] = {}
+    given = code.co_varnames[:code.co_argcount + code.co_kwonlyargcount] + code.co_freevars
+    bound = {name: [False] for name in given}
     lines = dict(dis.findlinestarts(code))
     line = None
     for word in dis.get_instructions(code):
@@ -58,7 +59,8 @@ def assignments_in(code: CodeType) -> dict[str, bool]:
             continue
         for name in word.argval if isinstance(word.argval, tuple) else [word.argval]:
             if word.opname.startswith("STORE"):
-                bound[name] = bound.get(name, False) or (line, name) in read
+                is_outer = word.opname in ("STORE_GLOBAL", "STORE_ATTR")
+                bound.setdefault(name, [False] * is_outer).append((line, name) in read)
             else:
                 read.add((line, name))
     return bound
@@ -78,7 +80,11 @@ class Names:
     item: Item
     paths: list[_names.Path]
     updated: list[_names.Path]  # All of a sum's. Of a field's, those as in `u = u + v`.
-    has_moved: bool = False  # One of those has, in some body.
+    summed: list[_names.Path]  # Those of a sum that its loop binds anew only from themselves.
+    has_moved: bool = False  # One of the updated has, in some body.
+    # Of the array and of what a summed name led to, as that first moved.
+    checksums_when_parted: tuple[int, int] | None = None
+    has_gone_on: bool = False  # The second has changed since.
     checksum_when_left: int | None = None
 
     def have_left(self, variables: object) -> bool:
@@ -92,6 +98,21 @@ class Names:
             return False
         self.checksum_when_left = checksum_of(array)
         return self.checksum_when_left == before
+
+    def follow_sum(self, variables: object) -> None:
+        array: Any = self.item.array()
+        for path in [] if self.has_gone_on else self.summed[:1]:
+            if replaces(new := _names.follow(variables, path), array):
+                now = checksum_of(array), checksum_of(new)
+                self.checksums_when_parted = self.checksums_when_parted or now
+                self.has_gone_on = now[1] != self.checksums_when_parted[1]
+
+    def is_abandoned(self) -> bool:
+        """An array that has changed since it lost a name is updated through another."""
+        stale = [self.item.first_checksum]
+        if self.checksums_when_parted and self.has_gone_on:
+            stale.append(self.checksums_when_parted[0])
+        return self.has_moved and checksum_of(self.item.array()) in stale
 
 
 def checksum_of(array: Any) -> int:
@@ -116,15 +137,19 @@ class Watch:
         PROTECTED[id(array)] = array
         self.items.append(Item(name, weakref.ref(array), is_sum, checksum_of(array)))
 
-    def find_names(self, variables: SimpleNamespace, code: CodeType | None) -> Iterator[Names]:
+    def find_names(self, variables: SimpleNamespace, code: CodeType | None,
+                   lasts: bool) -> Iterator[Names]:
         words = _names.words_in(code) if code else set()
         bound = assignments_in(code) if code else {}
         reached = _names.reach(variables, {*words, *vars(variables), "__call__"})
         for item in self.items:
             paths = [path for path, end in reached if end is item.array()]
-            updated = [path for path in paths if item.is_sum or bound.get(_names.word_of(path))]
+            ways = [(path, bound.get(_names.word_of(path), [])) for path in paths]
+            updated = [path for path, lines in ways if item.is_sum or any(lines)]
+            summed = [path for path, lines in ways
+                      if item.is_sum and lasts and any(lines) and lines.count(False) < 2]
             if paths:
-                yield Names(item, paths, updated)
+                yield Names(item, paths, updated, summed)
 
     def look(self, scope: Any) -> str:
         """Names an item that this scope has left since the first look at it, or nothing."""
@@ -133,12 +158,14 @@ class Watch:
             return ""
         variables = SimpleNamespace(**variables_of(scope))
         if code not in self.scopes:
-            self.scopes[code] = list(self.find_names(variables, code))
+            # A later frame may be a helper's, which gets its parameters anew in each call.
+            lasts = not self.scopes or not isinstance(scope, FrameType)
+            self.scopes[code] = list(self.find_names(variables, code, lasts))
+        for one in self.scopes[code]:
+            one.follow_sum(variables)
         return next((one.item.name for one in self.scopes[code] if one.have_left(variables)), "")
 
     def look_back(self) -> str:
-        """After the loop, names an item that has lost a name and has never changed, or nothing. One
-        that has changed is updated through another name."""
-        moved = (one.item for names in self.scopes.values() for one in names if one.has_moved)
-        return next((item.name for item in moved
-                     if checksum_of(item.array()) == item.first_checksum), "")
+        """After the loop, names an item that has lost a name and stood still, or nothing."""
+        return next((one.item.name for names in self.scopes.values() for one in names
+                     if one.is_abandoned()), "")

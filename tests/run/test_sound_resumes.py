@@ -1,0 +1,70 @@
+"""A resume is held only to what its stored steps depend on."""
+from pathlib import Path
+
+from tests.run.starts import check
+from tests.support.mpirun import needs_open_mpi
+
+pytestmark = needs_open_mpi
+
+
+def test_a_loop_on_end_step_may_read_the_ghosts_of_its_body(tmp_path: Path) -> None:
+    check("""
+    def start(folder, wall, end):
+        w = np.ones((len(u) + 2, 4, 4))
+        def step(n): w[1:-1] += 0.1 * (w[:-2] + w[2:] - 3 * w[1:-1])
+        with open_run(folder, 60) as run:
+            run.protect_field("w", w, *where, halo=(1, 0, 0))
+            first = run.restore()
+            w[-comm.rank] = wall
+            run.calibrate(step, lambda: float(np.sum(w[1:-1]**2)), last_step=60)
+            for n in range(first, end):
+                step(n)
+                w[comm.rank - 1] = comm.sendrecv(w[3 * comm.rank - 2], 1 - comm.rank)
+                run.end_step()
+            run.finish()
+        return w
+    for wall in 1, 2:
+        start(f"parts{wall}", wall, 45)
+        assert "another problem" in refusal(start, f"parts{wall}", 3, 60)
+        assert np.all(start(f"parts{wall}", wall, 60) == start(f"whole{wall}", wall, 60))""",
+          tmp_path)
+
+
+def test_its_source_may_change_until_it_is_taken(tmp_path: Path) -> None:
+    check("""
+    def start(folder, initial, end, loudness, onset=30, edit=1.0):
+        u[...], v[...], v[1, 2, 3] = initial, 0.1, 0.1 * edit
+        def step(n): u[...] += (n < 9) + loudness * (n >= onset) - v * np.tanh(u)
+        with open_run(f"{folder}{initial}", 60) as run:
+            run.protect_field("u", u, *where)
+            first = run.restore()
+            run.calibrate(step, lambda: float(np.sum(u * u)), last_step=60)
+            for n in range(first, end):
+                step(n)
+                run.end_step()
+            run.finish()
+        return u.copy()
+    for initial in 1, 0:
+        start("parts", initial, 20, 1)
+        for edits in (19, 1), (30, 1.03):
+            assert "another problem" in refusal(start, "parts", initial, 60, 2, *edits)
+        start("parts", initial, 50, 2)
+        assert np.all(start("parts", initial, 60, 2) == start("whole", initial, 60, 2))""",
+          tmp_path)
+
+
+def test_a_trial_with_a_hard_source_that_is_released_may_be_extended(tmp_path: Path) -> None:
+    check("""
+    def start(folder, steps, release=10):
+        u[...] = 0
+        def step(n):
+            u[...] *= 0.9
+            u[0, 2, 2] = np.exp(-(0.1 * (n - 30))**2) + u[0, 2, 2] * (n >= release)
+        with open_run(folder, steps, compress="lossless") as run:
+            run.protect_field("u", u, *where)
+            run.solve(step, lambda: float(np.sum(u * u)))
+        return u.copy()
+    start("parts", 50)
+    assert "another problem" in refusal(start, "parts", 100, 5)
+    assert np.all(start("parts", 100) == start("whole", 100))
+    start("parts", 110)""", tmp_path)

@@ -17,5 +17,4 @@ Only a second call can show that. A second sweep would double the cost of every 
 So `FirstCalls` counts each real step's exchanges. If there are fewer than in the sweep, that step and the earlier one are taken locally on one probe, before the next save or the end, and the run is refused if their exchanges differ.
 A sound solver whose exchanges do not depend on the state pays no test step. One that iterates pays at most a second sweep.
 
-A step that makes the exchange in every call, and yet uses only its first result, has the calls and bits of a solver with a constant pattern. It reads undeclared memory that has changed, which the client's word rules out.
-A model has since reproduced it (`first_result_kept_from_the_sweep`). If that exchange first comes in step 60, a lossy run ends 97% off with exit code 0, as on 0.5. It is open. To make the first use of each plan real, even in a local step, is untried.
+A step that makes the exchange in every call, and yet uses only its first result, is [another bug](first-result-kept.md).

@@ -92,7 +92,7 @@ bool NoiseChecks::carry_over(Recorder* recorder) {
   const std::vector uses(exchanger.uses().begin(), exchanger.uses().end());
   if (order_of(uses) != findings_->orders.front()) return false;
 
-  Pricer pricer(*trial_, *findings_, identity_->typical_step);
+  Pricer pricer(*trial_, *identity_, *findings_, identity_->typical_step);
   for (const exchange::Use use : uses) {
     const double sensitivity = pricer.sensitivity(use);
     if (sensitivity == 0) continue;

@@ -27,11 +27,13 @@ double share_left_by(const LocalSteps& local, const std::string& name, std::int6
                      double error) {
   Trial& trial = local.trial();
   const auto step_with = [&](double added) {
-    trial.load_real_state();
-    with_field(trial.state(), name, [=]<class T>(std::span<T> values, const Part& /*part*/) {
-      for (T& value : values) value += static_cast<T>(added);
-    });
-    local.locally(0, [&] { trial.step(n); });
+    const auto load = [&] {
+      trial.load_real_state();
+      with_field(trial.state(), name, [=]<class T>(std::span<T> values, const Part& /*part*/) {
+        for (T& value : values) value += static_cast<T>(added);
+      });
+    };
+    local.call(n, load, 0);
   };
   double most = 0;
   step_with(0);

@@ -44,6 +44,26 @@ exchange::Echo LocalSteps::locally(double amplitude, const Step& step) const {
   return {};
 }
 
+exchange::Echo LocalSteps::call(std::int64_t n, const Step& load, double amplitude,
+                                const Compare& compare) const {
+  exchange::Exchanger& exchanger = trial_->exchanger();
+  const auto once = [&] {
+    load();
+    exchange::Echo echo = locally(amplitude, [&] {
+      exchanger.send_new_uses();
+      trial_->step(n);
+    });
+    if (echo.has_new_uses) echo.exchanges += exchanger.uses().size();
+    return echo;
+  };
+  exchange::Echo echo = once();
+  for (; echo.has_new_uses; echo = once()) {
+    if (compare) compare(echo, once());
+    exchanger.admit_new_uses();
+  }
+  return echo;
+}
+
 exchange::Echo LocalSteps::with_state(exchange::Echo echo) const {
   echo.digest += trial_->subject().comm->rank();
   State& state = trial_->state();

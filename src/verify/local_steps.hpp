@@ -27,6 +27,7 @@ class LocalSteps {
   LocalSteps(Trial& trial, const Identity& identity, const Findings& findings);
 
   [[nodiscard]] Trial& trial() const { return *trial_; }
+  [[nodiscard]] std::int64_t typical_step() const { return identity_->typical_step; }
   /// The amplitudes of probes that any source drowns, and that drown any source.
   [[nodiscard]] double faint() const { return faint_amplitude(trial_->subject().precision); }
   [[nodiscard]] double loud() const;
@@ -41,6 +42,11 @@ class LocalSteps {
   /// Noise that repeats every few thousand values, and so loads as fast as a copy.
   void load_probe(double amplitude) const;
   exchange::Echo locally(double amplitude, const Step& step) const;
+  /// The same for what may be the first call of step `n`, after `load`. The step may keep what an
+  /// exchange first delivers. So new uses are real in two calls, whose echoes go to `compare`.
+  using Compare = std::function<void(const exchange::Echo&, const exchange::Echo&)>;
+  exchange::Echo call(std::int64_t n, const Step& load, double amplitude,
+                      const Compare& compare = {}) const;
   /// Its digest covers this rank's arrays too, bit for bit.
   [[nodiscard]] exchange::Echo with_state(exchange::Echo echo) const;
   exchange::Echo take(double amplitude, const Step& step) const {

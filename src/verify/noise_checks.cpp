@@ -115,7 +115,7 @@ void NoiseChecks::measure_exchanges() {
   const bool shapes = trial_->subject().budget_steps >= 1000 && steps_a_use >= 120 &&
                       exchanger.compresses() && !findings_->cargo_varies;
   findings_->bands = shapes ? (steps_a_use >= 240 ? 2 : 1) : 0;
-  Pricer pricer(*trial_, *findings_, identity_->typical_step);
+  Pricer pricer(*trial_, *identity_, *findings_, identity_->typical_step);
   for (const exchange::Use use : uses) {
     stage("cost", [&] {
       if (auto cost = pricer.cost(use, findings_->bands))
@@ -240,7 +240,7 @@ void NoiseChecks::allow_for_luck_in_shaping(UseCost& cost) const {
 void NoiseChecks::refine(std::uint32_t bands) {
   findings_->bands = bands;
   bool has_new_shaping = false;
-  Pricer pricer(*trial_, *findings_, identity_->typical_step);
+  Pricer pricer(*trial_, *identity_, *findings_, identity_->typical_step);
   for (UseCost& cost : findings_->costs) {
     const auto& census = trial_->exchanger().census(cost.plan);
     const bool shaped = std::ranges::min(cost.groups, {}, &GroupCost::harm).harm < 1;
@@ -260,7 +260,7 @@ void NoiseChecks::refine(std::uint32_t bands) {
 
 double NoiseChecks::cover_step(std::int64_t n) {
   auto& exchanger = trial_->exchanger();
-  Pricer pricer(*trial_, *findings_, n);
+  Pricer pricer(*trial_, *identity_, *findings_, n);
   std::vector<double> factors;
   trial_->silence({});
   for (const UseCost& cost : findings_->costs) {

@@ -51,6 +51,8 @@ double Pricer::kick(exchange::Use use, Band band, double roughness) {
     std::vector<double> noise(census.lossy_shares.size());
     std::fill(&noise[band.first], noise.data() + band.end, rms * amplitude);
     trial_->load_rest();
+    // An iteration would hold its residual against a right side of 0, and go on until underflow.
+    if (may_iterate_) trial_->add_probe(identity_->sizes, 0x1p-30 * amplitude);
     exchanger.set_test_noise(use, noise);
     trial_->rough_step(n_, roughness);
     exchanger.set_test_noise(use, {});

@@ -40,13 +40,15 @@ std::vector<std::int64_t> steps_to_repeat(std::span<const Swept> swept, FirstCal
 /// Holds each step to the exchanges of its first call in this process.
 class RepeatedCalls {
  public:
-  using Call = std::function<exchange::Echo(std::int64_t)>;
+  using Call = std::function<exchange::Echo(std::int64_t, const LocalSteps::Compare&)>;
 
   RepeatedCalls(const LocalSteps& steps, Call call)
       : steps_(&steps), call_(std::move(call)), orders_(steps.trial().subject().last_step) {}
 
   exchange::Echo operator()(std::int64_t n) {
-    const exchange::Echo echo = call_(n);
+    const exchange::Echo echo = call_(n, [&](const auto& first, const auto& second) {
+      if (first.exchanges != second.exchanges) changed_ = std::min(changed_, n);
+    });
     if (steps_->most_exchanges() == 0) return echo;
     if (FirstCalls* calls = steps_->trial().subject().first_calls)
       calls->note_call(n, steps_->trial().exchanger().exchanges());
@@ -92,9 +94,8 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
   const comm::Communicator& comm = *trial.subject().comm;
   const std::int64_t count = trial.subject().last_step;
   std::uint64_t sent = 0;
-  RepeatedCalls take(steps, [&](std::int64_t n) {
-    load();
-    const exchange::Echo echo = steps.locally(amplitude, [&] { trial.step(n); });
+  RepeatedCalls take(steps, [&](std::int64_t n, const LocalSteps::Compare& compare) {
+    const exchange::Echo echo = steps.call(n, load, amplitude, compare);
     sent = Certificates::key_of(echo.digest, comm.rank());
     return steps.with_state(echo);
   });

@@ -219,6 +219,29 @@ TEST(StepSum, DamageIsSeenAfterTheSourcesHaveEnded) {
   }
 }
 
+// The bound on round-off goes by the slowest cell, and is over the whole budget.
+TEST(StepSum, DamageIsSeenBesideASlowLayerInFloat) {
+  for (const float tolerances : {0.0F, 1.0F}) {
+    Pond<float> pond(lossy_for(100), 32);
+    const auto is_slow = pond.sheet.fill([](double /*x*/, double z) { return z < 8 ? 1 : 0; });
+    pond.c2 *= 1 - 0.9999F * is_slow;
+    pond.u = pond.bump(9, 20) - pond.bump(9, 22);
+    float due = 0;
+    pond.solver.advance = nullptr;
+    pond.solver.step = [&](std::int64_t) {
+      pond.swing();
+      pond.v[52] += std::exchange(due, 0);
+    };
+    const double energy = total(pond.solver.energy());
+    pond.solver.after_step = [&, left = tolerances](std::int64_t done) mutable {
+      if (done == 90) due = std::exchange(left, 0) * static_cast<float>(std::sqrt(1e-7 * energy));
+    };
+    const Statistics statistics = pond.solve();
+    EXPECT_EQ(statistics.steps_given_up > 0, tolerances > 0);
+    EXPECT_TRUE(statistics.error_estimate > 0 || tolerances > 0);
+  }
+}
+
 // A stop waits for that save.
 TEST(StepSum, ALastingSourceDoesNotHoldASaveUp) {
   const Folder folder;

@@ -13,6 +13,8 @@ namespace sbx::preload {
 namespace {
 
 constexpr std::size_t kMostLayouts = 16;
+// An exchanger keeps an account of each plan that it has made, so it is replaced after so many.
+constexpr std::size_t kMostPlans = 256;
 // Transform coding leaves bell-shaped errors, whose largest is about this many times their rms.
 constexpr double kPeakOverRms = 6;
 // The measured rms scatters around the one asked for, by under 1% in a call of 4,000 values.
@@ -62,10 +64,17 @@ Vote vote_on(const Call& call, const std::optional<Description>& description, in
 }  // namespace
 
 Engine::Engine(MPI_Comm comm, const Settings& settings, std::int64_t call_bytes)
-    : settings_(settings),
-      comm_(comm),
-      exchanger_(comm, options_of(settings, size_of(comm), call_bytes)) {
-  exchanger_.hold_to_noise();
+    : settings_(settings), comm_(comm), options_(options_of(settings, size_of(comm), call_bytes)) {
+  renew_exchanger();
+}
+
+void Engine::renew_exchanger() {
+  if (exchanger_) exchanger_->finish();
+  known_.clear();
+  exchanger_.reset();
+  exchanger_ = std::make_unique<exchange::Exchanger>(comm_.get(), options_);
+  exchanger_->hold_to_noise();
+  exchanger_->begin(exchangers_made_++, 0);
 }
 
 bool Engine::exchange(const Call& call) {
@@ -76,14 +85,15 @@ bool Engine::exchange(const Call& call) {
   const bool single = sums[Vote::singles] > 0;
   if (sums[Vote::refusals] > 0 || single == (sums[Vote::doubles] > 0)) return false;
 
+  if (exchanger_->plans() == kMostPlans) renew_exchanger();
   Key key;
   std::copy(sums.begin() + Vote::key, sums.end(), key.begin());
   auto& [unused, calls, plan] = recall(key);
   // Arguments that never repeat, such as those of migrating particles, get no plan.
   if (++calls == 2) {
     if (auto layout = exchange::with_common_shapes(comm_, description->layout, settings_.planes)) {
-      if (single) plan = exchanger_.plan<float>(*layout);
-      if (!single) plan = exchanger_.plan<double>(*layout);
+      if (single) plan = exchanger_->plan<float>(*layout);
+      if (!single) plan = exchanger_->plan<double>(*layout);
     }
   }
   if (std::holds_alternative<std::monostate>(plan)) return false;
@@ -98,16 +108,16 @@ template <class T>
 void Engine::run(Plan<T>& plan, const Call& call, const Description& description,
                  double noise_rms) {
   const std::size_t number = exchange::Exchanger::number(plan);
-  const std::size_t groups = exchanger_.census(number).lossy_shares.size();
-  exchanger_.set_noise({number, 0}, std::vector<codec::Noise>(groups, {noise_rms}));
+  const std::size_t groups = exchanger_->census(number).lossy_shares.size();
+  exchanger_->set_noise({number, 0}, std::vector<codec::Noise>(groups, {noise_rms}));
   if (noise_rms > 0) note_noise();
-  exchanger_.begin_step();
+  exchanger_->begin_step();
   auto* to = static_cast<T*>(const_cast<void*>(call.receive.buffer));
   plan.exchange(std::span(static_cast<const T*>(call.send.buffer), description.from_size),
                 std::span(to, description.to_size));
-  exchanger_.end_step();
-  exchanger_.adapt();
-  const auto traffic = exchanger_.take_traffic();
+  exchanger_->end_step();
+  exchanger_->adapt();
+  const auto traffic = exchanger_->take_traffic();
   add(Count::bytes_raw, traffic.bytes_raw);
   add(Count::bytes_sent, traffic.bytes_sent);
 }

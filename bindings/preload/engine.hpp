@@ -2,6 +2,7 @@
 
 #include <array>
 #include <list>
+#include <memory>
 #include <variant>
 
 #include "comm/communicator.hpp"
@@ -21,7 +22,7 @@ class Engine {
   /// rank, with nothing sent, if the call is to go to MPI.
   bool exchange(const Call& call);
 
-  void finish() { exchanger_.finish(); }
+  void finish() { exchanger_->finish(); }
 
  private:
   /// Names the arguments of all ranks together.
@@ -36,12 +37,15 @@ class Engine {
 
   template <class T>
   void run(Plan<T>& plan, const Call& call, const Description& description, double noise_rms);
+  void renew_exchanger();
   Known& recall(const Key& key);
   [[nodiscard]] double noise_rms(double mean_square) const;
 
   const Settings& settings_;
   comm::Communicator comm_;
-  exchange::Exchanger exchanger_;
+  Options options_;
+  std::unique_ptr<exchange::Exchanger> exchanger_;
+  std::uint64_t exchangers_made_ = 0;
   std::list<Known> known_;  ///< The latest first.
 };
 

@@ -64,6 +64,10 @@ Request start_sum(MPI_Comm comm, std::span<int> values) {
   return start_reduction(nullptr, comm, std::as_writable_bytes(values), MPI_INT, MPI_SUM);
 }
 
+Request start_max(MPI_Comm comm, std::span<int> values) {
+  return start_reduction(nullptr, comm, std::as_writable_bytes(values), MPI_INT, MPI_MAX);
+}
+
 Communicator::Communicator(MPI_Comm parent) : shared_(make_shared_comm()) {
   start_collective(shared_, {}, "MPI_Comm_idup", [&](void*, MPI_Request* request) {
     return MPI_Comm_idup(parent, &shared_->comm, request);

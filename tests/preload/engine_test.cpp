@@ -1,6 +1,7 @@
 #include "preload/engine.hpp"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <cmath>
 #include <limits>
@@ -64,6 +65,23 @@ class PreloadEngine : public testing::Test {
 };
 
 TEST_F(PreloadEngine, IsLosslessWithoutABound) { EXPECT_EQ(errors_under({}).largest, 0); }
+
+TEST_F(PreloadEngine, HoldsNoMoreMemoryAsTheCountsKeepChanging) {
+  Settings settings;
+  settings.compress = Compress::always;
+  Engine engine(MPI_COMM_WORLD, settings);
+  const auto bytes_after = [&](int layouts) {
+    for (int i = 0; i < 2 * layouts; ++i) {
+      Call part = call();
+      part.send.count = part.receive.count = 1 + i / 2 % 32;
+      EXPECT_EQ(engine.exchange(part), i % 2 == 1);
+    }
+    return static_cast<double>(mallinfo2().uordblks);
+  };
+  const double early = bytes_after(512);
+  EXPECT_LT(bytes_after(1024) - early, 200e3);
+  engine.finish();
+}
 
 TEST_F(PreloadEngine, KeepsARelativeBound) {
   Settings settings;

@@ -14,6 +14,7 @@
 #endif
 
 #include "../exchange/slabs.hpp"
+#include "exchange/transport/tags.hpp"
 
 namespace sbx::exchange::test {
 namespace {
@@ -152,6 +153,25 @@ TEST_P(Styles, WorksInRowsOfTheRanks) {
   MPI_Comm_free(&row);
 }
 
+TEST_P(Styles, TakesEveryCallThoughARankSitsOneOut) {
+  MPI_Comm some = MPI_COMM_NULL;
+  MPI_Comm back = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, rank_in() > 0 ? 0 : MPI_UNDEFINED, 0, &some);
+  MPI_Comm_split(MPI_COMM_WORLD, 0, -rank_in(), &back);
+  const auto step = [&] {
+    Values from(std::int64_t{kCount} * size_of(), 1);
+    Values to(from.size());
+    if (some != MPI_COMM_NULL) GetParam()(from.data(), to.data(), some);
+    const double out = error_of(GetParam(), 0);
+    return std::min(out, error_of(GetParam(), 1, back));
+  };
+  learn(step);
+  ASSERT_EQ(exchanger.uses().size(), 3);
+  exchanger.step([&] { EXPECT_NEAR(step(), 4 * kNoise, 3 * kNoise); });
+  MPI_Comm_free(&back);
+  if (some != MPI_COMM_NULL) MPI_Comm_free(&some);
+}
+
 TEST_P(Styles, AStepWithMoreOrFewerCallsShowsInTheUses) {
   learn([&] { error_of(GetParam(), 0), error_of(GetParam(), 1); });
   for (const int calls : {2, 3, 2, 1, 2}) {
@@ -210,6 +230,47 @@ TEST_F(Takeover, CountsThatChangeOnSomeRanksGiveAnExactCall) {
     const Step in(exchanger);
     EXPECT_EQ(with_count(count) == 0, count != kCount);
   }
+}
+
+TEST_F(Takeover, IndicesBesideAFieldsValuesArriveWholeAndTheFieldLossily) {
+  constexpr int kIndices = 10;
+  int first_index = 0;
+  const Style with_indices = [&](const double* from, double* to, MPI_Comm comm) {
+    const auto index = [&](int sender, int i) { return first_index + i * (1 + sender); };
+    Values sent(from, from + std::int64_t{kCount} * size_of());
+    for (int i = 0; i < kIndices * size_of(); ++i)
+      sent[i / kIndices * kCount + i % kIndices] = index(rank_in(), i);
+    by_alltoall(sent.data(), to, comm);
+    for (int i = 0; i < kIndices * size_of(); ++i) {
+      double& value = to[i / kIndices * kCount + i % kIndices];
+      EXPECT_EQ(value, index(i / kIndices, rank_in() * kIndices + i % kIndices));
+      value = value_at(i / kIndices, rank_in(), i % kIndices, 0);
+    }
+  };
+  exchanger.find_fixed_calls(
+      [&](std::size_t state) { exchanger.step([&] { error_of(with_indices, state); }); });
+  learn([&] { error_of(with_indices, 0); });
+  for (const int first : {0, 0, 7, 7}) {
+    first_index = first;
+    exchanger.step([&] { EXPECT_NEAR(error_of(with_indices, 0), 4 * kNoise, 3 * kNoise); });
+    exchanger.locally(1, 1, [&] { exchanger.step([&] { error_of(with_indices, 0); }); });
+  }
+}
+
+TEST_F(Takeover, CallsThatFindNoLaneStayWithMpi) {
+  const Values from(size_of(), rank_in());
+  Values ranks(from.size());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  const auto step = [&] {
+    for (int call = 0; call <= kLanes; ++call) {
+      Values to(from.size());
+      MPI_Alltoall(from.data(), 1, MPI_DOUBLE, to.data(), 1, MPI_DOUBLE, MPI_COMM_WORLD);
+      ASSERT_EQ(to, ranks);
+    }
+  };
+  exchanger.step(step);
+  exchanger.step(step);
+  EXPECT_GT(exchanger.uses().size(), kLanes / 2);
 }
 
 TEST_F(Takeover, AScriptThatNoLongerFitsIsReplaced) {

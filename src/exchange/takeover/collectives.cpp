@@ -5,47 +5,19 @@
 
 #include "base/checksum.hpp"
 #include "exchange/takeover/shapes.hpp"
-#include "exchange/transport/loopback.hpp"
 
 namespace sbx::exchange {
-namespace {
-
-std::uint64_t arguments_of(const AllToAll& call) {
-  return call.layout != nullptr ? digest(*call.layout, call.value_bytes) : 0;
-}
-
-}  // namespace
 
 void Collectives::survey(const AllToAll& call, std::size_t step) {
-  const Place place{call.comm_serial, calls_[call.comm_serial]++};
-  if (step == 0) surveyed_.push_back({place, arguments_of(call)});
-  const auto own = std::ranges::find(surveyed_, place, &Surveyed::place);
-  if (own == surveyed_.end() || call.layout == nullptr) return;
-  LocalMode sent;
-  for (Buffer values; const Block& block : call.layout->send) {
-    values.resize(volume(block.extent) * call.value_bytes);
-    copy_block(call.from, block, values.data(), dense(block), call.value_bytes);
-    note_sent(sent, 0, values, call.value_bytes);
-  }
-  own->digests.at(step) = sent.echo.digest;
-}
-
-void Collectives::end_survey() {
-  const auto& comm = planner_->context().comm;
-  std::vector<int> varies(comm.all_reduce<std::uint64_t>(surveyed_.size(), MPI_MAX));
-  std::ranges::transform(surveyed_, varies.begin(), [](const Surveyed& call) {
-    return call.digests[0] == call.digests[1] ? 0 : 1;
-  });
-  comm.start_all_reduce(std::span(varies), MPI_MAX).wait();
-  for (std::size_t n = 0; n < surveyed_.size(); ++n) {
-    if (varies[n] == 0) fixed_.emplace(surveyed_[n].place, surveyed_[n].arguments);
-  }
-  surveyed_.clear();
+  survey_.note(call, {call.comm_serial, calls_[call.comm_serial]++}, step);
 }
 
 void Collectives::note(const AllToAll& call, std::span<const int> members) {
   const Context& context = planner_->context();
   const Place place{call.comm_serial, calls_[call.comm_serial]};
+  int line = comm::to_count(noted_.size());
+  comm::start_max(call.comm, std::span(&line, 1)).wait();
+  noted_.resize(line, {.ballot = {Ballot::part_of_run}});
   Noted& noted = noted_.emplace_back(Noted{place, arguments_of(call)});
   auto& [flags, balance] = noted.ballot;
   const std::uint64_t name = base::checksum(std::as_bytes(members), place.second);
@@ -53,7 +25,7 @@ void Collectives::note(const AllToAll& call, std::span<const int> members) {
   flags = call.value_bytes;
   if (std::ssize(members) < context.comm.size()) flags |= Ballot::part_of_run;
   if (call.layout == nullptr || overlap(call.layout->receive) ||
-      fixed_.contains({place, noted.arguments})) {
+      survey_.rules_out(place, noted.arguments)) {
     flags |= Ballot::refused;
     return;
   }
@@ -70,17 +42,17 @@ void Collectives::adopt() {
   plans_.clear();
   scripted_calls_.clear();
   whole_run_ = true;
-  const std::size_t own = noted_.size();
-  std::vector<Ballot> ballots(own);
+  const std::size_t room = room_for_script(*planner_);
+  std::vector<Ballot> ballots(noted_.size());
   std::ranges::transform(noted_, ballots.begin(), &Noted::ballot);
   ballots = combine(planner_->context().comm, std::move(ballots));
   noted_.resize(ballots.size());
-  for (std::size_t n = 0; n < ballots.size(); ++n) {
+  for (std::size_t n = 0; n < ballots.size() && plans_.size() < room; ++n) {
     auto plan = plan_for(noted_[n].layout, ballots[n]);
     if (!plan) continue;
-    if (const Place& place = noted_[n].place; n < own) {
-      script_[place] = {noted_[n].arguments, plan.get()};
-      scripted_calls_[place.first] = calls_[place.first];
+    if (const auto& place = noted_[n].place) {
+      script_[*place] = {noted_[n].arguments, plan.get(), survey_.fixed_values(*place)};
+      scripted_calls_[place->first] = calls_[place->first];
     }
     whole_run_ &= (ballots[n].flags & Ballot::part_of_run) == 0;
     plans_.push_back(std::move(plan));
@@ -101,10 +73,10 @@ std::unique_ptr<Pipeline> Collectives::plan_for(const Layout& layout, const Ball
 bool Collectives::take(const AllToAll& call, bool wanted) {
   const auto found = script_.find({call.comm_serial, calls_[call.comm_serial]++});
   if (found == script_.end()) return false;
-  const auto [arguments, plan] = found->second;
+  const auto [arguments, plan, fixed] = found->second;
   const bool as_scripted = arguments == arguments_of(call);
   if (as_scripted) ++matched_;
-  if (wanted) return exchange(call, as_scripted, *plan);
+  if (wanted) return exchange(call, as_scripted, *plan, fixed);
   if (as_scripted) plan->framer().count_bypass();
   return false;
 }
@@ -112,25 +84,37 @@ bool Collectives::take(const AllToAll& call, bool wanted) {
 // A rank knows only its own arguments, so the ranks vote. A vote takes several trips between
 // machines, so those whose arguments are the script's go ahead meanwhile. If any rank's are not,
 // MPI makes the call after all; such ranks first see the exchange through, on zeros.
-bool Collectives::exchange(const AllToAll& call, bool as_scripted, Pipeline& plan) {
-  std::array<int, 2> votes{as_scripted ? 1 : 0, as_scripted ? 0 : 1};
-  comm::Request vote = comm::start_sum(call.comm, votes);
+bool Collectives::exchange(const AllToAll& call, bool as_scripted, Pipeline& plan,
+                           FixedValues* fixed) {
   const Layout& layout = plan.framer().layout();
   const auto from_bytes =
       static_cast<std::size_t>(reach(layout.send) * plan.framer().value_bytes());
   const auto to_bytes =
       static_cast<std::size_t>(reach(layout.receive) * plan.framer().value_bytes());
+  std::span from(call.from, from_bytes);
+  std::array<int, 3> votes{as_scripted ? 1 : 0, as_scripted ? 0 : 1, 0};
+  Buffer others;
+  if (as_scripted && fixed != nullptr) {
+    others.assign(from.begin(), from.end());
+    votes[2] = fixed->take_from(others) ? 1 : 0;
+    from = others;
+  }
+  comm::Request vote = comm::start_sum(call.comm, votes);
   if (as_scripted) {
-    plan.start({call.from, from_bytes}, {call.to, to_bytes});
+    plan.start(from, {call.to, to_bytes});
     plan.finish();
   }
   vote.wait();
-  const auto [ayes, noes] = votes;
+  const auto [ayes, noes, with_new_fixed_values] = votes;
   if (!as_scripted && ayes > 0) {
     const Buffer zeros(from_bytes);
     Buffer unwanted(to_bytes);
     plan.start(zeros, unwanted);
     plan.finish();
+  }
+  if (noes == 0 && fixed != nullptr) {
+    if (with_new_fixed_values > 0) planner_->context().traffic.bytes_sent += fixed->send(call.comm);
+    fixed->put_into(call.to);
   }
   return noes == 0;
 }

@@ -1,17 +1,16 @@
 // The all-to-all calls of a step. Each becomes a plan, and goes through the pipeline.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <utility>
 #include <vector>
 
 #include "exchange/takeover/calls.hpp"
 #include "exchange/takeover/script.hpp"
+#include "exchange/takeover/survey.hpp"
 
 namespace sbx::exchange {
 
@@ -19,11 +18,11 @@ class Collectives {
  public:
   explicit Collectives(Planner& planner) : planner_(&planner) {}
 
-  /// Notes what a call sends in the first or the second step of `Takeover::find_fixed_calls`.
+  /// In a step of `Takeover::find_fixed_calls`.
   void survey(const AllToAll& call, std::size_t step);
-  /// Collective. After both, leaves to MPI the calls that sent the same in each.
-  void end_survey();
-  /// Notes a call for `adopt`. `members` are its communicator's ranks in the run.
+  [[nodiscard]] bool wants_longer_survey() const { return survey_.wants_more_steps(); }
+  /// Notes a call for `adopt`. `members` are its communicator's ranks in the run. Collective over
+  /// the call.
   void note(const AllToAll& call, std::span<const int> members);
   /// Returns whether it made the exchange, which it tries only if `wanted`. Collective over the
   /// call.
@@ -38,33 +37,25 @@ class Collectives {
   void list_plans(std::vector<Pipeline*>& plans) const;
 
  private:
-  /// A communicator's serial number, and how many calls it had before in the step.
-  using Place = std::pair<std::uint64_t, std::size_t>;
-
   struct Noted {
-    Place place{};
-    std::uint64_t arguments = 0;  ///< Their digest.
-    Layout layout{};              ///< In ranks of the run.
+    std::optional<Place> place{};  ///< None in a line that this rank sits out.
+    std::uint64_t arguments = 0;   ///< Their digest.
+    Layout layout{};               ///< In ranks of the run.
     Ballot ballot{};
-  };
-  struct Surveyed {
-    Place place{};
-    std::uint64_t arguments = 0;
-    std::array<std::uint64_t, 2> digests{};
   };
   struct Scripted {
     std::uint64_t arguments = 0;
     Pipeline* plan = nullptr;
+    FixedValues* fixed = nullptr;
   };
 
   std::unique_ptr<Pipeline> plan_for(const Layout& layout, const Ballot& ballot);
-  static bool exchange(const AllToAll& call, bool as_scripted, Pipeline& plan);
+  bool exchange(const AllToAll& call, bool as_scripted, Pipeline& plan, FixedValues* fixed);
 
   Planner* planner_;
-  std::vector<Noted> noted_;
-  std::vector<Surveyed> surveyed_;
-  std::set<std::pair<Place, std::uint64_t>> fixed_;  ///< With their arguments.
-  std::map<std::uint64_t, std::size_t> calls_;       ///< In this step, by communicator.
+  std::vector<Noted> noted_;  ///< By line.
+  Survey survey_;
+  std::map<std::uint64_t, std::size_t> calls_;  ///< In this step, by communicator.
   std::map<std::uint64_t, std::size_t> scripted_calls_;
   std::map<Place, Scripted> script_;
   std::vector<std::unique_ptr<Pipeline>> plans_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "exchange/transport/tags.hpp"
+
 namespace sbx::exchange {
 
 int Ballot::value_bytes() const {
@@ -20,6 +22,12 @@ std::vector<Ballot> combine(const comm::Communicator& comm, std::vector<Ballot> 
   comm.start_all_reduce(std::span(balances), MPI_SUM).wait();
   for (std::size_t n = 0; n < ballots.size(); ++n) ballots[n] = {flags[n], balances[n]};
   return ballots;
+}
+
+std::size_t room_for_script(const Planner& planner) {
+  constexpr std::int64_t kForOwnPlans = 64;
+  const auto taken = planner.context().comm.all_reduce(std::ssize(planner.lanes_taken()), MPI_MAX);
+  return std::max<std::int64_t>(kLanes - kForOwnPlans - taken, 0);
 }
 
 std::unique_ptr<Pipeline> scripted_plan(Planner& planner, Blueprint blueprint) {

@@ -35,8 +35,12 @@ struct Ballot {
   [[nodiscard]] int value_bytes() const;
 };
 
-/// Collective. Combines each rank's n-th ballot. A rank with fewer takes no part in the rest.
+/// Collective. Combines the ballots of each line of the script. A call's line is the first that is
+/// free on all of its ranks, so calls share one only if they share no rank.
 std::vector<Ballot> combine(const comm::Communicator& comm, std::vector<Ballot> ballots);
+
+/// Collective. How many more plans a script may make. Its other calls stay with MPI.
+std::size_t room_for_script(const Planner& planner);
 
 /// Collective. A plan with one use in each step, for the peers and blocks of `blueprint`.
 std::unique_ptr<Pipeline> scripted_plan(Planner& planner, Blueprint blueprint);

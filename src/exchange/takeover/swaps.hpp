@@ -3,6 +3,7 @@
 // communicator, so they find the same line of the script and need no vote.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -22,7 +23,7 @@ class Swaps {
 
   /// Swaps are taken in this step only if they are `wanted`.
   void begin_step(bool wanted);
-  /// Notes a swap for `adopt`.
+  /// Notes a swap for `adopt`. Collective over its two ends.
   void note(const Swap& swap, int peer);
   /// Returns whether it made the swap.
   bool take(const Swap& swap, int peer);
@@ -41,7 +42,9 @@ class Swaps {
   /// One transpose. Its layout has a block each way, possibly empty, for each peer in one order.
   struct Noted {
     std::uint64_t comm_serial = 0;
-    std::size_t earlier = 0;  ///< Transposes on that communicator in the step.
+    std::size_t earlier = 0;          ///< Transposes on that communicator in the step.
+    std::size_t first_free_line = 0;  ///< This rank's.
+    std::size_t line = 0;
     Layout layout{};
     Ballot ballot{Ballot::part_of_run};
   };
@@ -52,7 +55,9 @@ class Swaps {
 
   Planner* planner_;
   std::vector<Noted> noted_;
-  std::map<Pair, std::size_t> calls_;  ///< In this step.
+  std::map<int, std::uint64_t> noted_swaps_;  ///< By peer, on all communicators.
+  std::array<std::size_t, 2> lines_{};        ///< Under way to a peer, and from it.
+  std::map<Pair, std::size_t> calls_;         ///< In this step.
   std::map<Pair, std::size_t> scripted_calls_;
   std::map<std::pair<Pair, std::size_t>, Scripted> script_;  ///< By the pair's earlier swaps.
   std::deque<Courier> couriers_;

@@ -141,8 +141,11 @@ void Takeover::find_fixed_calls(const std::function<void(std::size_t)>& step) {
   has_surveyed_ = true;
   const auto end = [](std::optional<std::size_t>* number) { number->reset(); };
   const std::unique_ptr<std::optional<std::size_t>, decltype(end)> scope(&surveyed_step_, end);
-  for (const std::size_t number : {0, 1}) step(surveyed_step_.emplace(number));
-  collectives_.end_survey();
+  for (std::size_t number = 0; number < Survey::kMostSteps; ++number) {
+    if (number >= Survey::kFewestSteps && !context_->comm.any(collectives_.wants_longer_survey()))
+      break;
+    step(surveyed_step_.emplace(number));
+  }
 }
 
 void Takeover::adopt() {

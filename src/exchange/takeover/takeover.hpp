@@ -31,8 +31,7 @@ class Takeover final : public StepCalls {
   void finish();
   /// Between steps: whether `work` makes a call of the kinds that it takes. They all go to MPI.
   bool sees_calls_in(const std::function<void()>& work);
-  /// Collective, before any step. `step(0)` and `step(1)` take one step on two states, by MPI. A
-  /// call that sends the same in both may hold indices, so it gets no noise and no local copies.
+  /// Collective, before any step. `step(i)` takes the `i`-th step of a `Survey`, by MPI.
   void find_fixed_calls(const std::function<void(std::size_t)>& step);
   [[nodiscard]] bool is_new() const { return steps_ == 0 && !has_surveyed_; }
 

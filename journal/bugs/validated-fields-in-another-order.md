@@ -10,5 +10,8 @@ Found by a model that tested the fix of [fields in another order](fields-in-anot
 
 **Test.** `Pricing.CoversThemInAValidatedRunToo`.
 
-**Cost.** One local step for each step of the run, at its first start and after a change of its last step. That includes steps that `end_here` will cut off, as in any sweep (`validated_run_sweeps_steps_it_never_takes`). An `advance` pays nothing.
+**Cost.** One local step for each step that the run takes, and for up to 128 more. An `advance` pays nothing.
+
+**Two regressions.** The first form swept all steps before the run, also those that `end_here` would cut off. A model that tested the fix found that (`validated_run_sweeps_steps_it_never_takes`).
+The steps are now compared 32 at a time, ahead of the real ones, and the record says how far that has got. The script makes 432 calls, where it made over 2,000 and 0.5 made 193. See `test_a_validated_run_looks_only_at_its_next_steps`.
 At first each resume paid it too. A model that tested the fix found that (`validated_run_sweeps_at_every_resume`), and `test_a_validated_resume_does_not_sweep_again` holds it.

@@ -255,6 +255,16 @@ struct UseCost {
   static auto fields(auto& s) { return std::tie(s.plan, s.index, s.groups); }
 };
 
+/// The steps of a `validated` run whose exchanges have been compared.
+struct Preview {
+  std::int64_t first = 0;
+  std::int64_t end = 0;
+  /// The first of them with each order of plans but the typical step's.
+  std::vector<std::int64_t> models{};
+
+  static auto fields(auto& s) { return std::tie(s.first, s.end, s.models); }
+};
+
 /// Energies are in the units of `Solver::energy`.
 struct Findings {
   std::int64_t first_lossy_step = 1;
@@ -313,6 +323,7 @@ struct Findings {
   std::optional<bool> reports_sources{};
   /// Since version 14. In some `odd_steps` a use carries other data, so its noise cannot be shaped.
   bool cargo_varies = false;
+  Preview preview{};  ///< Since version 14.
 
   /// What takes a look at every step to find.
   static auto of_all_steps(auto& s) {

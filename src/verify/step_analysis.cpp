@@ -6,12 +6,10 @@
 #include <cmath>
 #include <map>
 #include <numeric>
-#include <set>
 
 #include "verify/amplitudes.hpp"
 #include "verify/bent_steps.hpp"
 #include "verify/cargoes.hpp"
-#include "verify/certificates.hpp"
 #include "verify/deposits.hpp"
 #include "verify/identity.hpp"
 #include "verify/reading.hpp"
@@ -101,36 +99,6 @@ class StepAnalysis {
     signature_.why_unidentified = "its steps were not swept";
     signature_.may_hide_clock = !affine_;
     climb_ladder(false);
-    if (plan_->prices_follow && findings_->why_exact.empty() && trial_->exchanger().plans() > 0)
-      compare_cargoes();
-  }
-
-  // A client's word that its steps are alike does not say what each use of a plan carries.
-  void compare_cargoes() {
-    if (const Findings* stored = plan_->cargoes) {
-      findings_->cargo_varies = stored->cargo_varies;
-      if (stored->cargo_varies) findings_->odd_steps = stored->odd_steps;
-      return;
-    }
-    local_.follow(plan_->log);
-    const auto rank = trial_->subject().comm->rank();
-    const auto sent = local_.take_each(last_step_, [&](std::size_t n) {
-      local_.load_probe(local_.loud());
-      const auto step = [&] { trial_->step(static_cast<std::int64_t>(n)); };
-      const exchange::Echo echo = local_.locally(local_.loud(), step);
-      return Swept{Certificates::key_of(echo.digest, echo.order, rank), echo.order};
-    });
-    const auto typical = identity_->typical_step;
-    std::set known{sent[typical].digest};
-    std::map<std::uint64_t, std::int64_t> models{{sent[typical].order, typical}};
-    for (std::int64_t n = 0; n < last_step_; ++n) {
-      if (known.insert(sent[n].digest).second)
-        stand_in(models.try_emplace(sent[n].order, n).first->second, n);
-    }
-    // Else a real step with a new order of plans would have it priced.
-    for (const auto& [order, n] : models) {
-      if (findings_->cargo_varies && n != typical) findings_->odd_steps.push_back(n);
-    }
   }
 
   void prepare_comparison(const Identity& stored) {
@@ -374,12 +342,7 @@ class StepAnalysis {
   /// Returns `like`, whose answer step `n` has.
   std::int64_t stand_in(std::int64_t like, std::int64_t n) {
     if (!findings_->why_exact.empty() || !cargoes_.is_new(n, like)) return like;
-    findings_->cargo_varies = true;
-    findings_->odd_steps.push_back(n);
-    // Each takes some test steps for each use.
-    if (std::ssize(findings_->odd_steps) > std::max<std::int64_t>(32, last_step_ / 100))
-      give_reason(
-          "the steps send ever other data by one plan. Give each field a plan, and one unit");
+    note_other_cargo(*findings_, n);
     return like;
   }
 

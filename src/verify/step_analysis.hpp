@@ -27,9 +27,6 @@ struct AnalysisPlan {
   /// What a store has, which the signature must be comparable with. Null if it has no tiles.
   const Identity* stored = nullptr;
   SweepLog* log = nullptr;  ///< Null if no later start could go on with the sweep.
-  bool prices_follow = true;
-  /// If it is not null, it has compared what all the steps send.
-  const Findings* cargoes = nullptr;
   bool seeks_bent_step = false;
 };
 

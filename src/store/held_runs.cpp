@@ -111,7 +111,7 @@ bool has_been_archived(const Store& store, const std::optional<SetId>& id) {
   return text.find(event) != std::string::npos;
 }
 
-void assign_archive(FileSystem& files, const HeldRun& run, const Path& archive) {
+void assign_archive(FileSystem& files, const HeldRun& run, const Path& archive, bool has_moved) {
   const Store store(files, run.root, run.writer);
   // A result that was set aside lies inside it.
   const bool is_inside =
@@ -122,9 +122,10 @@ void assign_archive(FileSystem& files, const HeldRun& run, const Path& archive) 
            Store(files, place).owner().value_or(Incarnation{}).run() == run.run();
   };
   const bool is_there = has_run(archive);
-  // The user has moved it elsewhere, say to tape.
-  if (!is_there && (run.was_archived() || run.has_forgotten_archive) && !has_run(run.archive()))
+  if (!is_there && (run.was_archived() || run.has_forgotten_archive) && !has_run(run.archive()) &&
+      (has_moved || run.has_forgotten_archive || files.status_of(run.archive() / kMovedName))) {
     return;
+  }
   Roster roster = run.roster;
   roster.archive = roster.archived_in = "";
   (is_there && run.was_archived() ? roster.archived_in : roster.archive) = archive;

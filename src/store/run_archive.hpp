@@ -25,7 +25,8 @@ struct Rereading {
 struct ArchiveState {
   enum class Kind : std::uint8_t {
     whole,
-    withdrawn,  ///< The user has moved it away, or given the run up.
+    moved,      ///< By the user's word.
+    withdrawn,  ///< For all that this machine sees, the user has given the run up.
     lacks_manifest,
     lacks_others_files,
     lacks_own_files,

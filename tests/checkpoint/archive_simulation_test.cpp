@@ -299,5 +299,20 @@ TEST(SlowArchive, IsNotWrittenBeforeALaunchersRestartHasRestored) {
             "");
 }
 
+TEST(Outage, ANewRunWaitsForAnArchiveThatMayHoldItsCheckpoint) {
+  Archive archive(1);
+  const SetId saved = newest_of(archive.schedule.run());
+  archive.wipe_machines();
+  archive.strike(Fault::dead);
+  archive.plan.saves = 0;
+  archive.plan.settings.holder_wait_s = 20;
+  Job& job = archive.schedule.launch();
+  archive.site.run_for(30);
+  archive.mend();
+  archive.schedule.await(job);
+  ASSERT_EQ(job.failure(), "");
+  EXPECT_EQ(newest_of(job), saved);
+}
+
 }  // namespace
 }  // namespace sbx::checkpoint::simulation

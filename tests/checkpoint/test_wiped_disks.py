@@ -164,7 +164,7 @@ def test_the_next_job_gives_an_archive_back_what_a_purge_took(tmp_path: Path, pa
 
 def test_what_the_user_has_removed_stays_away_and_fails_no_stop(tmp_path: Path) -> None:
     start(SHOTS, tmp_path, "first", "dropped")
-    for folder in "archives", "dropped":
+    for folder in "archives", "first", "dropped":
         shutil.rmtree(tmp_path / folder)
     start(SHOTS, tmp_path, "last", code=75)
     assert os.listdir(tmp_path / "archives") == ["last"]
@@ -395,3 +395,16 @@ def test_a_killed_neighbours_whole_archive_may_be_taken_away(tmp_path: Path) -> 
     shutil.rmtree(tmp_path / "tape")
     (tmp_path / "tape").symlink_to("unmounted")
     start(no_store + SHOTS, tmp_path, "last", code=75)
+
+
+def test_an_archive_that_is_lost_whole_is_made_again_unless_it_was_moved(tmp_path: Path) -> None:
+    start(SHOTS, tmp_path, "lost", "taped")
+    shutil.rmtree(tmp_path / "archives")
+    (tmp_path / "archives/taped").mkdir(parents=True)
+    for name in "taped/moved", "lost":
+        (tmp_path / "archives" / name).touch()
+    assert "archives/lost/moved" in start(SHOTS, tmp_path, "last", code=70).stderr
+    (tmp_path / "archives/lost").unlink()
+    start(SHOTS, tmp_path, "last", code=75)
+    assert exported(tmp_path, "archives/lost", stores="archives/lost").min() == 20
+    assert os.listdir(tmp_path / "archives/taped") == ["moved"]

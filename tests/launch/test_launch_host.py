@@ -9,8 +9,10 @@ from pathlib import Path
 
 import pytest
 
+from tests.checkpoint.folders import start
 from tests.launch.nodes import PATIENCE_S, SBX, SOLVER, Nodes, is_alive, sbx, wait_for
 from tests.launch.test_launch_supervise import MPIRUN
+from tests.support.mpirun import CACHE
 
 
 def command(folder: Path, *program: object, machines: int = 1) -> list[str]:
@@ -109,3 +111,18 @@ def test_a_hung_disk_does_not_keep_a_supervisor_from_ending(tmp_path: Path, disk
     subprocess.run(["fsfreeze", "--freeze", disk], check=True)
     result = sbx("supervise", "--", *MPIRUN, SOLVER, tmp_path, f"stuck_on={disk}/file")
     assert result.returncode == 0
+
+
+@pytest.mark.skipif(CACHE["SBX_PYTHON"] != "ON", reason="the Python package is not built")
+def test_an_archive_that_freezes_between_saves_lets_mpirun_end(
+        tmp_path: Path, disk: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SBX_DISK_PATIENCE_S", "5")
+    start("""
+    with sbx.exit_on_error(), open_run("out", 20, checkpoint_archive=words[0] + "/archive",
+                                       compress="lossless") as run:
+        run.protect_field("u", u, *where)
+        run.begin(**count(u))
+        while run.step():
+            if run.steps_done() == 10 and comm.rank == 0:
+                assert os.system(f"fsfreeze --freeze {words[0]} && sleep 0.1") == 0
+        run.finish()""", tmp_path, disk)

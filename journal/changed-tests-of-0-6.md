@@ -36,7 +36,7 @@ Tests that only gained cases, and the CMake lists, lose nothing.
 | checks_test's call count | Loosened in 8f7d31b8 and restored in 5c02fac2. The file is the same as at cd5871bb. |
 | `Strips.RoundALoudField...` | The same limits, on one more step. **The workload is easier**: a constant 4400 for 3900 then 3300, and the rms is handed in. Restore the fall, since no other of the changed tests checks the charge across one. |
 | test_model_signs | The old one presumed what files did not say. Stricter against wrong models, and still compares the traces' bytes. **Weaker on accepting sound files**: about a dozen now need a key, as models.md says. |
-| test_surveys, `positions="nearest"` | **The old one was right, and the new one avoids an open bug**: exported traces differ from the written ones at default positions. `exported_traces_lack_the_near_field` is expected to fail and is in the README, but with `race = true`. By rule 5 this is a changed workload, and no fix. |
+| test_surveys, `positions="nearest"` | **The old one was right, and the new one avoids an open bug**: exported traces differ from the written ones at default positions. `exported_traces_lack_the_near_field` is expected to fail and is in the README, but with `race = true`. That is a changed workload, and no fix. The bug has since been mended, and the old test is back. |
 | test_promise's estimate | The old lower limits (0.7, 0.8) were wrong, and 1 is stricter. The upper ones are looser, but the bands are no wider: 2.1 for 2.14, and 1.55 for 1.56. **`faint` alone is wider**, at 2.6, with its reason given. |
 
 ## Changed since, and not yet judged

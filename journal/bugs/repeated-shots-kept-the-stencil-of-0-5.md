@@ -10,4 +10,6 @@ Scripts: `repeat_in_new_folder_keeps_a_shot_of_0_5`, `removed_folder_keeps_gathe
 
 **Not changed.** A second pass in the run's own folder keeps its positions, as the third script shows. A stored run goes on as it began, and other positions are another problem. The log said "unless you start over", which a second pass also does. It now names a new folder.
 
-**Test.** `test_a_removed_folder_of_0_5_gets_exact_positions`. The shallow case has no test, since no kept store of 0.5 has such a shot. Its script passes.
+**Test.** `test_a_removed_folder_of_0_5_gets_exact_positions`. `test_its_removed_folder_does_not_keep_those` has a shallow shot.
+
+**The first fix fell short.** A model that tested the operator's tools (field) wrote `removed_shot_of_0_5_is_not_started_over`. A removed folder of the same name still followed an unfinished shallow shot, and ended 1.66% off. It now has the same weak tie as a folder of another name.

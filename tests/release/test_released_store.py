@@ -61,6 +61,15 @@ def test_a_run_of_0_5_keeps_its_stencils(tmp_path: Path) -> None:
     assert relative_error(np.load(out / "slice.npy")[0], np.load(tmp_path / "slice.npy")[0]) < 1e-5
 
 
+def test_its_removed_folder_does_not_keep_those(tmp_path: Path) -> None:
+    shutil.unpack_archive(HERE / "shallow-0.5.tar.xz", tmp_path)
+    store = next(tmp_path.glob("out/store-*")).rename(tmp_path / "m0")
+    out = solve(HERE / "shallow.toml", tmp_path / "out", [2], [store], steps=30)
+    assert summary(out)["first_step"] == 25
+    shutil.rmtree(tmp_path / "out")
+    assert summary(solve(HERE / "shallow.toml", tmp_path / "out", [2], [store]))["first_step"] == 0
+
+
 def test_it_resumes_on_other_ranks_and_again_after_that(release: Path, out: Path) -> None:
     given_up = 40 if release.name == "v02" else 0
     solve(RUN, out, [2, 3], steps=120, compress="always")

@@ -161,3 +161,13 @@ def test_energies_keep_the_tolerance_with_a_short_time_step(tmp_path: Path, peak
     lossy, exact = (energies(solve(run, tmp_path / mode, [1, 1], compress=mode) / "energy.csv")
                     for mode in ("always", "off"))
     assert (abs(lossy - exact) <= 1e-3 * np.maximum.accumulate(exact)).all()
+
+
+@pytest.mark.parametrize("name", ["energy.csv", "slice.npy"])
+def test_a_shot_with_a_file_cut_short_is_not_skipped(tmp_path: Path, name: str) -> None:
+    run = write_survey(tmp_path, ONE_SHOT, ON_NODES)
+    file = solve(run, tmp_path / "out", [1]) / "shot_0001" / name
+    whole = file.read_bytes()
+    file.write_bytes(whole[:20])
+    solve(run, tmp_path / "out", [1])
+    assert file.read_bytes() == whole

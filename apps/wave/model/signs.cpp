@@ -372,6 +372,16 @@ std::optional<double> unit_of(const Variable& coordinate, const Variable& file) 
   }
   const auto name = coordinate.name();
   if (const auto unit = metres_in(name.substr(name.rfind('_') + 1))) return unit;
+  // Any attribute may state it, as "x (ft)" does. Two units are none that a spacing could have.
+  constexpr std::size_t kLongestLabel = 200;
+  std::set<double> stated;
+  for (const auto& [key, text] : coordinate.texts) {
+    std::istringstream words(text.size() <= kLongestLabel ? words_of(text) : "");
+    for (std::string word; words >> word;) {
+      if (const auto unit = metres_in(word)) stated.insert(*unit);
+    }
+  }
+  if (!stated.empty()) return stated.size() == 1 ? *stated.begin() : NAN;
   for (const auto& [key, text] : file.texts) {
     if (has_word(words_of(key), "units?") && metres_in(file.text(key)))
       return metres_in(file.text(key));

@@ -29,7 +29,8 @@ void Energies::record(std::int64_t steps_done, double share) {
   rows_.back() = share;
 }
 
-void Energies::write(const Team& team, const OutputFolder* folder, std::int64_t steps) const {
+void Energies::write(const Team& team, const OutputFolder* folder, std::int64_t steps,
+                     const std::string& origin) const {
   auto rows = rows_;
   rows.resize(steps / kEverySteps);
   if (steps % kEverySteps != 0) rows.push_back(latest_);
@@ -39,7 +40,7 @@ void Energies::write(const Team& team, const OutputFolder* folder, std::int64_t 
   for (std::int64_t row = 0; row < std::ssize(rows); ++row) {
     text += fmt::format("{},{:.16e}\n", std::min((row + 1) * kEverySteps, steps), rows[row]);
   }
-  folder->write("energy.csv", text);
+  folder->write("energy.csv", text, origin);
 }
 
 }  // namespace wave

@@ -20,7 +20,8 @@ class Energies {
   void record(std::int64_t steps_done, double share);
 
   /// The last record must be that of `steps`. Only the root has a `folder`. Collective.
-  void write(const Team& team, const OutputFolder* folder, std::int64_t steps) const;
+  void write(const Team& team, const OutputFolder* folder, std::int64_t steps,
+             const std::string& origin) const;
 
  private:
   std::vector<double> rows_;

@@ -257,6 +257,16 @@ TEST_F(Takeover, IndicesBesideAFieldsValuesArriveWholeAndTheFieldLossily) {
   }
 }
 
+TEST_F(Takeover, IndicesThatComeToAFieldsPlaceGetNoNoise) {
+  learn([] { error_of(by_alltoall, 0); });
+  Values indices(std::int64_t{kCount} * size_of());
+  for (int i = 0; i < std::ssize(indices); ++i) indices[i] = 3 * (i % kCount);
+  Values received(indices.size());
+  exchanger.step([&] { by_alltoall(indices.data(), received.data(), MPI_COMM_WORLD); });
+  EXPECT_EQ(received, indices);
+  exchanger.step([] { EXPECT_GT(error_of(by_alltoall, 1), 0); });
+}
+
 TEST_F(Takeover, CallsThatFindNoLaneStayWithMpi) {
   const Values from(size_of(), rank_in());
   Values ranks(from.size());

@@ -92,7 +92,12 @@ bool Collectives::exchange(const AllToAll& call, bool as_scripted, Pipeline& pla
   const auto to_bytes =
       static_cast<std::size_t>(reach(layout.receive) * plan.framer().value_bytes());
   std::span from(call.from, from_bytes);
-  std::array<int, 3> votes{as_scripted ? 1 : 0, as_scripted ? 0 : 1, 0};
+  // A call of indices that few steps make may have come to another's place.
+  const bool is_real = !planner_->context().local && !has_test_noise(&plan);
+  const auto [has_indices, has_others] =
+      as_scripted && is_real ? indices_and_others(call) : std::pair(false, true);
+  std::array<int, 5> votes{as_scripted ? 1 : 0, as_scripted ? 0 : 1, 0, has_indices ? 1 : 0,
+                           has_others ? 1 : 0};
   Buffer others;
   if (as_scripted && fixed != nullptr) {
     others.assign(from.begin(), from.end());
@@ -105,18 +110,19 @@ bool Collectives::exchange(const AllToAll& call, bool as_scripted, Pipeline& pla
     plan.finish();
   }
   vote.wait();
-  const auto [ayes, noes, with_new_fixed_values] = votes;
+  const auto [ayes, noes, with_new_fixed_values, with_indices, with_others] = votes;
   if (!as_scripted && ayes > 0) {
     const Buffer zeros(from_bytes);
     Buffer unwanted(to_bytes);
     plan.start(zeros, unwanted);
     plan.finish();
   }
-  if (noes == 0 && fixed != nullptr) {
+  if (noes > 0 || (with_indices > 0 && with_others == 0)) return false;
+  if (fixed != nullptr) {
     if (with_new_fixed_values > 0) planner_->context().traffic.bytes_sent += fixed->send(call.comm);
     fixed->put_into(call.to);
   }
-  return noes == 0;
+  return true;
 }
 
 Departures Collectives::end_step() {

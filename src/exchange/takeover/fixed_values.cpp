@@ -8,13 +8,16 @@
 namespace sbx::exchange {
 namespace {
 
-void for_each_value(const std::vector<Block>& blocks, const auto& visit) {
+bool all_values(const std::vector<Block>& blocks, const auto& holds) {
   for (const auto& [peer, offset, extent, stride, origin] : blocks) {
     for (std::int64_t row = 0; row < extent[0] * extent[1]; ++row) {
       const auto first = offset + row / extent[1] * stride[0] + row % extent[1] * stride[1];
-      for (std::int64_t i = 0; i < extent[2]; ++i) visit(peer, first + i * stride[2]);
+      for (std::int64_t i = 0; i < extent[2]; ++i) {
+        if (!holds(peer, first + i * stride[2])) return false;
+      }
     }
   }
+  return true;
 }
 
 int ranks_of(const AllToAll& call) {
@@ -56,11 +59,12 @@ std::vector<std::uint8_t> as_received(const AllToAll& call, std::span<const std:
 
 }  // namespace
 
-void for_each_sent(const AllToAll& call, const std::function<void(double)>& visit) {
-  if (call.layout == nullptr) return;
-  for_each_value(call.layout->send, [&](int /*peer*/, std::int64_t offset) {
-    visit(call.value_bytes == sizeof(float) ? reinterpret_cast<const float*>(call.from)[offset]
-                                            : reinterpret_cast<const double*>(call.from)[offset]);
+bool all_sent(const AllToAll& call, const std::function<bool(double)>& holds) {
+  if (call.layout == nullptr) return true;
+  return all_values(call.layout->send, [&](int /*peer*/, std::int64_t offset) {
+    return holds(call.value_bytes == sizeof(float)
+                     ? reinterpret_cast<const float*>(call.from)[offset]
+                     : reinterpret_cast<const double*>(call.from)[offset]);
   });
 }
 
@@ -68,10 +72,11 @@ FixedValues::Side::Side(const std::vector<Block>& blocks, std::span<const std::u
                         int ranks, int value_bytes)
     : counts(ranks) {
   auto flag = is_fixed.begin();
-  for_each_value(blocks, [&](int peer, std::int64_t offset) {
-    if (*flag++ == 0) return;
+  all_values(blocks, [&](int peer, std::int64_t offset) {
+    if (*flag++ == 0) return true;
     offsets.push_back(offset * value_bytes);
     counts[peer] += value_bytes;
+    return true;
   });
   bytes.resize(comm::to_count(offsets.size() * value_bytes));
 }

@@ -11,13 +11,13 @@
 
 namespace sbx::exchange {
 
-/// All that the call sends, block by block.
-void for_each_sent(const AllToAll& call, const std::function<void(double)>& visit);
+/// Whether that `holds` of all that the call sends. It is asked block by block, until it does not.
+bool all_sent(const AllToAll& call, const std::function<bool(double)>& holds);
 
 /// Each call must have the arguments of the first.
 class FixedValues {
  public:
-  /// `is_fixed` is in the order of `for_each_sent`. Collective over the call.
+  /// `is_fixed` is in the order of `all_sent`. Collective over the call.
   FixedValues(const AllToAll& call, std::span<const std::uint8_t> is_fixed);
 
   /// Moves them out of a copy of the call's array, and leaves zeros. Returns whether they differ

@@ -30,6 +30,11 @@ std::size_t room_for_script(const Planner& planner) {
   return std::max<std::int64_t>(kLanes - kForOwnPlans - taken, 0);
 }
 
+bool has_test_noise(Pipeline* plan) {
+  const auto& uses = plan->framer().account().uses;
+  return std::ranges::any_of(uses, [](const auto& use) { return !use.second.test_rms.empty(); });
+}
+
 std::unique_ptr<Pipeline> scripted_plan(Planner& planner, Blueprint blueprint) {
   auto coders = blueprint.value_bytes == sizeof(float) ? coders_of<float>(nullptr)
                                                        : coders_of<double>(nullptr);

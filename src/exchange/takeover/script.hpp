@@ -42,6 +42,8 @@ std::vector<Ballot> combine(const comm::Communicator& comm, std::vector<Ballot> 
 /// Collective. How many more plans a script may make. Its other calls stay with MPI.
 std::size_t room_for_script(const Planner& planner);
 
+bool has_test_noise(Pipeline* plan);
+
 /// Collective. A plan with one use in each step, for the peers and blocks of `blueprint`.
 std::unique_ptr<Pipeline> scripted_plan(Planner& planner, Blueprint blueprint);
 

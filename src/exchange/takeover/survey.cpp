@@ -25,6 +25,15 @@ std::uint64_t arguments_of(const AllToAll& call) {
   return call.layout != nullptr ? digest(*call.layout, call.value_bytes) : 0;
 }
 
+std::pair<bool, bool> indices_and_others(const AllToAll& call) {
+  bool has_indices = false;
+  const bool has_no_others = all_sent(call, [&](double value) {
+    has_indices |= value != 0;
+    return value == 0 || may_be_index(value, call.value_bytes);
+  });
+  return {has_indices, !has_no_others};
+}
+
 void Survey::note(const AllToAll& call, Place place, std::size_t step) {
   if (step == 0) calls_[place].arguments = arguments_of(call);
   const auto found = calls_.find(place);
@@ -37,7 +46,7 @@ void Survey::note(const AllToAll& call, Place place, std::size_t step) {
   std::uint64_t digest = 0;
   std::vector<double> values;
   std::size_t position = 0;
-  for_each_sent(call, [&, &kept = whole_numbers](double value) {
+  all_sent(call, [&, &kept = whole_numbers](double value) {
     digest = codec::derive_key(digest, std::bit_cast<std::uint64_t>(value));
     const bool stays =
         known != before.end() && known->first == position && known++->second == value;
@@ -45,6 +54,7 @@ void Survey::note(const AllToAll& call, Place place, std::size_t step) {
       kept.emplace_back(position, value);
     if (step >= kFewestSteps) values.push_back(value);
     ++position;
+    return true;
   });
   const bool has_changed = std::exchange(last_digest, digest) != digest;
   if (step == 0) return;

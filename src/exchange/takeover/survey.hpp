@@ -18,6 +18,10 @@ using Place = std::pair<std::uint64_t, std::size_t>;
 /// Their digest.
 std::uint64_t arguments_of(const AllToAll& call);
 
+/// Whether this rank sends a whole number other than 0, and whether it sends anything else but 0.
+/// The first is void if the second holds.
+std::pair<bool, bool> indices_and_others(const AllToAll& call);
+
 /// Two steps, each on its own state, show the calls that are fixed as a whole. If another has kept
 /// a whole number other than 0, two more show which of its values are fixed.
 class Survey {

@@ -17,11 +17,6 @@ constexpr std::uint64_t kEagerSteps = 4;
 /// One odd step, such as a first one, does not end a script.
 constexpr int kMostStepsAmiss = 2;
 
-bool has_test_noise(Pipeline* plan) {
-  const auto& uses = plan->framer().account().uses;
-  return std::ranges::any_of(uses, [](const auto& use) { return !use.second.test_rms.empty(); });
-}
-
 struct CallWatch final : StepCalls {
   bool covers(MPI_Comm /*comm*/, std::uint64_t /*comm_serial*/) override {
     has_seen_call = true;

@@ -25,5 +25,13 @@ while kill -0 $supervisor 2>/dev/null; do wait $supervisor || true; done
 status=0
 wait $supervisor || status=$?
 
-if ((status == 75)); then scontrol requeue "$SLURM_JOB_ID"; fi
+# Slurm takes minutes to miss a dead node, and may give it to the job till then. So any code that is
+# not final requeues the job, five times in a row at most.
+failures=$out/.failures-of-job-$SLURM_JOB_ID
+case $status in
+  0 | 64 | 65 | 66 | 130) rm -f "$failures" ;;
+  75) rm -f "$failures"; scontrol requeue "$SLURM_JOB_ID" ;;
+  *) mkdir -p "$out" && echo $status >>"$failures" && (($(wc -l <"$failures") <= 5)) &&
+       scontrol requeue "$SLURM_JOB_ID" ;;
+esac || true
 exit $status

@@ -33,7 +33,15 @@ Monitor::Monitor(const comm::Communicator& comm, checkpoint::Checkpointer& check
                    seating::is_whole_job(comm)),
       may_reseat_(may_migrate_ && options.compress == Compress::automatic),
       copies_(options.checkpoint.copies),
-      policy_(comm.size()) {}
+      policy_(comm.size()),
+      made_at_s_(seating::seconds_since_start()) {
+  if (!may_migrate_) return;
+  earlier_ = earlier_runs(comm);
+  policy_.recall(earlier_.memory);
+  start_up_s_ = earlier_.start_up_s;
+  if (start_up_s_ > 0)
+    between_runs_s_ = std::max(made_at_s_ - start_up_s_ - earlier_.memory.now_s, 0.0);
+}
 
 // The next run's pieces may lie elsewhere.
 Monitor::~Monitor() {
@@ -45,14 +53,25 @@ void Monitor::begin(std::int64_t /*steps_done*/) {
   start_up_s_ = seating::seconds_since_start();
 }
 
+void Monitor::finish(const Standing& /*standing*/) {
+  if (!may_migrate_) return;
+  // A run that was only opened again is part of the start.
+  if (pace_.steps == 0) return;
+  const double lasted_s = seating::seconds_since_start() - made_at_s_;
+  hand_on({start_up_s_, policy_.memory(earlier_.memory.now_s + lasted_s)});
+}
+
 void Monitor::after_step(const Standing& standing) {
   if (migrating_) return;
   const checkpoint::Pace before = std::exchange(pace_, checkpointer_.pace());
   const std::int64_t step = standing.steps_done + standing.statistics.steps_given_up;
   const std::int64_t steps_left = standing.last_step - standing.steps_done;
+  const std::int64_t left_in_job = steps_left + policy_.steps_to_follow();
+  // A run may end before it can stop for a change of machines.
   if (pace_.steps > before.steps &&
-      policy_.advance(pace_.steps - before.steps, pace_.seconds - before.seconds, steps_left)) {
-    look_for_straggler(step, steps_left);
+      policy_.advance(pace_.steps - before.steps, pace_.seconds - before.seconds, left_in_job) &&
+      steps_left > kStepsToSettle) {
+    look_for_straggler(step, left_in_job);
   }
   if (!migrating_ && checkpointer_.due(step) && policy_.pays_to_grow(prospect(steps_left))) {
     migrate(step, "idle machines are taken back");
@@ -171,7 +190,8 @@ Prospect Monitor::prospect(std::int64_t steps_left) {
   // A rank that has no offer makes it none for all.
   const pulse::Offer own = (may_migrate_ ? pulse::offer() : std::nullopt).value_or(pulse::Offer{});
   // A save is taken to last as long as a start.
-  const auto restart_s = static_cast<int>(std::ceil(seating::kVote_s + 2 * start_up_s_));
+  const auto restart_s =
+      static_cast<int>(std::ceil(seating::kVote_s + 2 * start_up_s_ + between_runs_s_));
   std::array least{own.running, own.idle, own.wanted, own.least, -restart_s};
   comm_.start_all_reduce(std::span<int>(least), MPI_MIN).wait();
   return {.ranks = comm_.size(),

@@ -7,6 +7,7 @@
 #include "base/stopwatch.hpp"
 #include "checkpoint/checkpointer.hpp"
 #include "health/benchmark.hpp"
+#include "health/earlier_runs.hpp"
 #include "record/observer.hpp"
 #include "seating/watcher.hpp"
 
@@ -24,6 +25,7 @@ class Monitor final : public Observer {
 
   void begin(std::int64_t steps_done) override;
   void after_step(const Standing& standing) override;
+  void finish(const Standing& standing) override;
   /// After each test step of an audit or a verdict that a save would keep. `step` is the last real
   /// one, and `taken` counts the test steps since a real one or a save.
   void after_test_step(std::int64_t step, std::int64_t taken, std::int64_t steps_left);
@@ -54,6 +56,9 @@ class Monitor final : public Observer {
   std::int64_t timed_from_ = 0;  ///< The test step at which that began.
   std::int64_t listed_at_save_ = 0;
   double start_up_s_ = 0;
+  double made_at_s_ = 0;
+  double between_runs_s_ = 0;  ///< A restart may repeat what the program did there.
+  EarlierRuns earlier_;
   bool migrating_ = false;
 };
 

@@ -18,6 +18,8 @@ constexpr double kSteep = 2;
 constexpr double kBenchmark_s = 0.5;
 constexpr double kLoss_s = 10 * kBenchmark_s;
 constexpr double kRoutine_s = 600;
+/// Benchmarks come only between steps, so short runs take longer to be sure, and begin sooner.
+constexpr double kShortestSurvey_s = 20;
 /// A machine must be slow in benchmarks over about 20 s, so a hiccup is over before that.
 constexpr int kConfirmations = 4;
 constexpr double kConfirmAfter_s = 6;
@@ -115,6 +117,28 @@ int busiest(int ranks, int machines) { return (ranks + machines - 1) / machines;
 
 Policy::Policy(int ranks) : scale_(std::sqrt(std::max(ranks / 128.0, 1.0))) {}
 
+Policy::Memory Policy::memory(double now_s) const {
+  std::vector<Memory::Suspect> all;
+  for (const auto& [key, count] : counts_) all.push_back({key.first, key.second, count});
+  Memory memory{std::max(now_s, now_s_), judged_s_, benchmark_at_s_};
+  std::ranges::partial_sort_copy(all, memory.suspects,
+                                 [](auto& a, auto& b) { return a.count > b.count; });
+  return memory;
+}
+
+void Policy::recall(const Memory& memory) {
+  now_s_ = earlier_s_ = memory.now_s;
+  judged_s_ = memory.judged_s;
+  benchmark_at_s_ = judged_s_ == 0 && earlier_s_ >= kShortestSurvey_s ? 0 : memory.benchmark_at_s;
+  for (const auto& [machine, part, count] : memory.suspects) {
+    if (count > 0) counts_[{machine, part}] = count;
+  }
+}
+
+std::int64_t Policy::steps_to_follow() const {
+  return recent_s_ > 0 ? std::llround(earlier_s_ / recent_s_) : 0;
+}
+
 bool Policy::advance(std::int64_t steps, double seconds, std::int64_t steps_left) {
   now_s_ += seconds;
   // One step that saves may take as long as many.
@@ -130,8 +154,9 @@ bool Policy::advance(std::int64_t steps, double seconds, std::int64_t steps_left
     quickest_s_ = std::min(quickest_s_, recent_s_);
   }
   const bool ends_before_a_verdict =
+      earlier_s_ < kShortestSurvey_s &&
       recent_s_ * static_cast<double>(steps_left) < kFirstBenchmark_s;
-  if (ends_before_a_verdict && counts_.empty()) return false;
+  if (recent_s_ == 0 || (ends_before_a_verdict && counts_.empty())) return false;
   // In a large job some machine is always odd. So unless the steps are slow, benchmarks take 1%.
   const bool has_lost_enough = lost_s_ >= scale_ * kLoss_s;
   const bool is_urgent = !counts_.empty() && !has_verdict_ && quickest_s_ > kSlowed * healthy_s_;

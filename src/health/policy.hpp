@@ -2,6 +2,7 @@
 // It does no I/O and reads no clock, so ranks that feed it the same numbers decide alike.
 #pragma once
 
+#include <array>
 #include <cmath>
 #include <cstdint>
 #include <map>
@@ -41,9 +42,29 @@ struct Prospect {
 
 class Policy {
  public:
+  /// What outlasts a run. Its pace does not, since the next may have other steps.
+  struct Memory {
+    struct Suspect {
+      int machine = 0;
+      Straggler::Part part = Straggler::Part::processor;
+      int count = 0;
+    };
+
+    double now_s = 0;  ///< The time inside runs so far.
+    double judged_s = 0;
+    double benchmark_at_s = kFirstBenchmark_s;
+    std::array<Suspect, 32> suspects{};  ///< The likeliest.
+  };
+
   Policy() = default;
   /// The more ranks, the longer a benchmark takes, and the fewer there are.
   explicit Policy(int ranks);
+
+  /// `now_s` also counts the runs' time outside their steps.
+  [[nodiscard]] Memory memory(double now_s) const;
+  void recall(const Memory& memory);
+  /// Those of later runs. No program says how many will come, so the job is taken to be half done.
+  [[nodiscard]] std::int64_t steps_to_follow() const;
 
   /// Takes the time of one or more further steps. Returns whether to run the benchmark now.
   [[nodiscard]] bool advance(std::int64_t steps, double seconds, std::int64_t steps_left);
@@ -81,6 +102,7 @@ class Policy {
 
   double scale_ = 1;  ///< What a benchmark costs, over a small job's.
   double now_s_ = 0;
+  double earlier_s_ = 0;  ///< Of that, in earlier runs.
   double judged_s_ = 0;
   bool has_verdict_ = false;
   double benchmark_at_s_ = kFirstBenchmark_s;

@@ -123,6 +123,30 @@ struct Drift {
   }
 };
 
+TEST(Survey, OfShortShotsFindsASlowLinkAsOneLongRunWould) {
+  for (const double slowness : {1, 20}) {
+    std::vector<Speeds> speeds(kMachines, {4, 1, 1e8});
+    speeds[kVictim].link_bytes_per_s /= slowness;
+    Policy::Memory memory;
+    int benchmarks = 0;
+    bool pays = false;
+    while (memory.now_s < 60) {
+      Policy policy;
+      policy.recall(memory);
+      for (std::int64_t left = 100; left > 0; --left) {
+        const std::int64_t left_in_job = left + policy.steps_to_follow();
+        if (!policy.advance(1, 0.03, left_in_job)) continue;
+        ++benchmarks;
+        const auto straggler = policy.judge(speeds);
+        pays |= straggler && policy.pays_to_drop(*straggler, {32, left_in_job, 8, kSpare});
+      }
+      memory = policy.memory(memory.now_s + 4);
+    }
+    EXPECT_EQ(pays, slowness > 1);
+    EXPECT_EQ(benchmarks, slowness > 1 ? 4 : 1);
+  }
+}
+
 TEST(HealthPolicy, SoundMachinesThatDriftAreNeitherNamedNorReplaced) {
   for (const int machines : {32, 128, 1000}) {
     for (unsigned seed = 0; seed < 10; ++seed) {

@@ -190,9 +190,9 @@ VoteFile::VoteFile(const fs::path& store) : unsynced_{store} {
   if (error) {
     std::error_code unknown;
     // The other nodes can do without one whose disk has failed.
-    const int code = error.value();
-    const bool is_disks_fault = code == EIO || code == ENOSPC || code == EDQUOT ||
-                                (code == EROFS && fs::exists(store / kVoteFileName, unknown));
+    const bool is_disks_fault =
+        base::is_disks_fault(error) ||
+        (error.value() == EROFS && fs::exists(store / kVoteFileName, unknown));
     throw Error(is_disks_fault ? Exit::halted : Exit::bad_input,
                 fmt::format("cannot use the store {}: {}", store.string(), error.message()));
   }

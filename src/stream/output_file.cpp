@@ -49,15 +49,16 @@ OutputFile::~OutputFile() {
   if (!draft_.empty()) ::unlink(draft_.c_str());
 }
 
-std::string OutputFile::why_unwritable(const fs::path& path) {
+Obstacle OutputFile::why_unwritable(const fs::path& path) {
   std::error_code error;
   if (const auto status = fs::status(path, error); exists(status) && !is_regular_file(status))
-    return path.string() + " is not a regular file";
+    return {path.string() + " is not a regular file"};
   fs::create_directories(path.parent_path(), error);
   if (!error && ::access(path.parent_path().c_str(), W_OK) != 0)
     error = {errno, std::generic_category()};
-  return error ? fmt::format("cannot write in {}: {}", path.parent_path().string(), error.message())
-               : "";
+  if (!error) return {};
+  return {fmt::format("cannot write in {}: {}", path.parent_path().string(), error.message()),
+          error};
 }
 
 bool OutputFile::check(bool has_succeeded, const char* verb) {

@@ -5,6 +5,8 @@
 #include <span>
 #include <string>
 
+#include "stream/obstacle.hpp"
+
 namespace sbx::stream {
 
 /// A stream's file, on rank 0. Each start and pass makes a new one and renames it over the old, so
@@ -20,7 +22,7 @@ class OutputFile {
   ~OutputFile();
 
   /// Why no such file could be made, if that is plain already. It makes the folder.
-  static std::string why_unwritable(const std::filesystem::path& path);
+  static Obstacle why_unwritable(const std::filesystem::path& path);
 
   /// Copies the first bytes of the steps from the old file. Returns whether they have that
   /// checksum.

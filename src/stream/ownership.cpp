@@ -55,24 +55,26 @@ bool Ownership::owns(const std::optional<StreamNote>& note) const {
   return restored_ && ((is_of_folder && is_in_folder_) || std::ranges::any_of(*restored_, is_last));
 }
 
-std::string Ownership::why_anothers() const {
+Obstacle Ownership::why_anothers() const {
   const auto files = checkpoint::posix_file_system();
   const fs::path path = checkpoint::stream_note_of(file_);
   const auto status = files->status_of(file_);
-  if (!status) return "";
+  if (!status) return {};
   std::optional<StreamNote> note;
   try {
     if (files->status_of(path))
       note = checkpoint::unseal_if_whole<StreamNote>(
           files->read(path, 0, checkpoint::kMostRecordBytes));
+  } catch (const std::system_error& error) {
+    return {error.what(), error.code()};
   } catch (const std::exception& error) {
-    return error.what();
+    return {error.what()};
   }
-  if ((!note && status->size == 0) || owns(note)) return "";
-  return fmt::format(
+  if ((!note && status->size == 0) || owns(note)) return {};
+  return {fmt::format(
       "this run did not write {}, and would replace it. Give each run its own file, or remove that "
       "one",
-      file_.string());
+      file_.string())};
 }
 
 std::string Ownership::note_whole(std::optional<checkpoint::SetId> last_part) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "store/format/records.hpp"
+#include "stream/obstacle.hpp"
 
 namespace sbx::stream {
 
@@ -25,7 +26,7 @@ class Ownership {
     has_stores_in_folder_ = has_stores_in_folder;
   }
 
-  [[nodiscard]] std::string why_anothers() const;
+  [[nodiscard]] Obstacle why_anothers() const;
   /// Call it before the file is replaced, so that no kill leaves the file without its note.
   [[nodiscard]] std::string note_begun() const { return write(own_); }
   [[nodiscard]] std::string note_whole(std::optional<checkpoint::SetId> last_part) const;

@@ -8,4 +8,7 @@ It had no script. A model found it by reading the code.
 
 **Fix.** It leaves alone with 70. It learns of the change from a member that it knew, so one that hears of the new job from a stranger first could still join it. That it reports no earlier job's success is tested by `ANodeThatIsStartedEarlyDoesNotReportTheLastJobsSuccess`.
 
-**Test.** `Endings.ANodeThatSleptWhileTheOthersWereKilledGetsNoRanksOfAnotherEnvironment`.
+That rule also missed the change if each host had variables of its own, and the sleeper then got ranks in the simulation. It now leaves as soon as any member of its old job is in another job with a new environment, whoever first told of that job.
+A sleeper that hears only strangers, which takes over 20 members and cuts to all its neighbours, still cannot know.
+
+**Test.** `Endings.ANodeThatSleptWhileTheOthersWereKilledGetsNoRanksOfAnotherEnvironment`, `Endings.NorDoesItIfEachHostHasVariablesOfItsOwn`.

@@ -18,12 +18,22 @@ class Environments {
 
   /// `job` is the one that this node has seen run.
   void hear(MemberId member, const Gossip& gossip, JobId job) {
+    const auto found = peers_.find(member);
+    if (found != peers_.end()) {
+      const InJob& before = found->second;
+      is_outlived_ |= gossip.job != 0 && gossip.job != before.job && gossip.environment != own_ &&
+                      gossip.environment != before.environment;
+    }
     if (job != 0 && gossip.job == job) {
-      peers_[member] = {gossip.stamp.life, gossip.environment};
-    } else if (const auto found = peers_.find(member); found != peers_.end()) {
+      peers_[member] = {job, gossip.stamp.life, gossip.environment};
+    } else if (found != peers_.end()) {
       found->second.changed = found->second.environment == own_ && gossip.environment != own_;
     }
   }
+
+  /// Whether a member of its job has gone on to another, with a new environment. This holds
+  /// whoever first told of that job, and though each host has variables of its own.
+  [[nodiscard]] bool is_outlived() const { return is_outlived_; }
 
   /// Whether a member has left the job, and is back with another environment.
   [[nodiscard]] bool has_changed() const {
@@ -45,6 +55,7 @@ class Environments {
 
  private:
   struct InJob {
+    JobId job = 0;
     std::uint64_t life = 0;
     std::uint64_t environment = 0;
     bool changed = false;
@@ -52,6 +63,7 @@ class Environments {
 
   std::uint64_t own_;
   std::map<MemberId, InJob> peers_;
+  bool is_outlived_ = false;
 };
 
 }  // namespace sbx::launch

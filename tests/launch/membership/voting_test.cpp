@@ -50,6 +50,20 @@ TEST(Voting, OneDiskThatRemembersAJobKeepsWipedOnesFromStartingAfresh) {
   EXPECT_FALSE(cluster.run_until_step(100s));
 }
 
+TEST(Voting, OnceAJobHasEndedWipedMembersStartTheNextWithoutASpare) {
+  for (const int wiped : {3, 7, 10}) {
+    Running cluster(12, 2);
+    cluster.request_stop(0);
+    cluster.fail_rank(0, Trouble::stopped);
+    cluster.expect_exits(75, 20s);
+    cluster.begin_next_job(true);
+    for (MemberId member = 0; member < 11; ++member)
+      cluster.boot(member, member < wiped ? Disk::empty : Disk::kept);
+    EXPECT_EQ(cluster.run_until_step(cluster.settings.patience - 1s), wiped == 3);
+    EXPECT_TRUE(cluster.run_until_step(15s)) << wiped;
+  }
+}
+
 TEST(Voting, AFirstStartGetsPastACutLink) {
   Cluster cluster(3, 0, 1);
   cluster.cut = [](MemberId from, MemberId to) { return from + to == 3; };

@@ -12,5 +12,5 @@ again and again, as `membership_schedules` showed. Trying the spare in each seat
 
 **Test.** `Seats.AMachineWhoseFirewallLetsOnlyItsNodeThroughIsReplaced`, `StuckConnections.AreThisUsersThatRepeatAPacket`.
 
-**What is left.** MPI on another network than the members' addresses, and a firewall that rejects only new connections (`firewall_rejects_the_ranks`), leave no such trace.
+**What is left.** MPI on another network than the members' addresses leaves no such trace. Nor does a firewall that rejects only new connections, which is [found another way](firewall-rejects-the-ranks.md).
 One that rejects all the ranks' packets does, since its own machine repeats them: the spare stepped in, in each of four runs.

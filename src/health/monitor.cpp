@@ -35,8 +35,8 @@ Monitor::Monitor(const comm::Communicator& comm, checkpoint::Checkpointer& check
       copies_(options.checkpoint.copies),
       policy_(comm.size()),
       made_at_s_(seating::seconds_since_start()) {
+  if (seating::is_whole_job(comm)) earlier_ = earlier_runs(comm);
   if (!may_migrate_) return;
-  earlier_ = earlier_runs(comm);
   policy_.recall(earlier_.memory);
   start_up_s_ = earlier_.start_up_s;
   if (start_up_s_ > 0)

@@ -20,6 +20,8 @@ struct NodeOptions {
   bool quiet = false;
   TestStores test_stores;
   bool has_run_without_archive = false;  ///< In the store.
+  /// That a run in the store was started under. The vote file may be behind.
+  Round highest_vote = 0;
 };
 
 /// Takes part in the job until it ends, and returns the exit code.

@@ -383,6 +383,14 @@ TEST(Members, AreReadAsPeopleWriteThem) {
   }
 }
 
+TEST(LastWords, NameTheEndsThatOpenMpiCouldNotConnectTo) {
+  LastWords words;
+  words.add("connect() to 10.9.0.7:27000 failed\n------------\n", Time{0});
+  words.add("  Message:    connect() to 10.9.0.3:1024 failed\n------------\n", Time{0});
+  EXPECT_EQ(words.take_failed_connections(), std::vector({RemoteEnd{0x0a090003, 1024}}));
+  EXPECT_TRUE(words.take_failed_connections().empty());
+}
+
 TEST(LastWords, SkipOpenMpisRemarksAndGrowStale) {
   LastWords words;
   words.add("first\nthe ca", Time{0});

@@ -87,11 +87,12 @@ void Network::send(MemberId to, const Message& message) {
   if (is_new) connect(to, link);
 }
 
-std::vector<MemberId> Network::unreached() {
+std::vector<MemberId> Network::unreached(std::vector<RemoteEnd> refused) {
   std::ifstream table("/proc/net/tcp");
   std::set<MemberId> members;
   bool has_unknown_end = false;
-  for (const RemoteEnd& end : stuck_connections(table)) {
+  std::ranges::copy(stuck_connections(table), std::back_inserter(refused));
+  for (const RemoteEnd& end : refused) {
     bool is_known = false;
     for (const auto& [member, node] : last_endpoints_) {
       const auto ip = node.address().to_v4();

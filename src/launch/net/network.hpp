@@ -10,6 +10,7 @@
 #include <string>
 
 #include "launch/net/message.hpp"
+#include "launch/os/stuck_connections.hpp"
 
 namespace sbx::launch {
 
@@ -29,9 +30,9 @@ class Network {
   ~Network();
 
   void send(MemberId to, const Message& message);
-  /// The members on other hosts to which a connection other than the nodes' own is stuck. One whose
-  /// name has not been looked up yet is found by a later call.
-  [[nodiscard]] std::vector<MemberId> unreached();
+  /// The members on other hosts to which a connection other than the nodes' own is stuck or was
+  /// `refused`. One whose name has not been looked up yet is found by a later call.
+  [[nodiscard]] std::vector<MemberId> unreached(std::vector<RemoteEnd> refused);
 
  private:
   using Clock = std::chrono::steady_clock;

@@ -130,8 +130,14 @@ std::vector<pid_t> all_processes() {
 
 ProcessStat stat_of(pid_t pid) {
   const auto field = base::process_stat(pid);
-  return {static_cast<pid_t>(field[4]), field[10] + field[12], field[14], field[15],
-          field[3] == 'R'};
+  return {static_cast<pid_t>(field[4]), field[3] == 'R', field[3] == 'Z'};
+}
+
+Environment environment_of(pid_t pid) {
+  std::ifstream file(fmt::format("/proc/{}/environ", pid));
+  Environment all;
+  for (std::string key; std::getline(file, key, '=');) std::getline(file, all[key], '\0');
+  return all;
 }
 
 bool has_variable(pid_t pid, const std::string& variable) {
@@ -145,9 +151,7 @@ bool has_variable(pid_t pid, const std::string& variable) {
 std::vector<Environment> environments_with(const std::string& name, const std::string& value) {
   std::vector<Environment> found;
   for (const pid_t pid : all_processes()) {
-    std::ifstream file(fmt::format("/proc/{}/environ", pid));
-    Environment all;
-    for (std::string key; std::getline(file, key, '=');) std::getline(file, all[key], '\0');
+    Environment all = environment_of(pid);
     if (all[name] == value) found.push_back(std::move(all));
   }
   return found;

@@ -33,16 +33,16 @@ pid_t spawn(const Child& child);
 /// A child that runs this same program with other arguments.
 Child own_subcommand(std::vector<std::string> arguments);
 
-/// What the kernel has counted. All zeros for a process that is gone.
+/// All zeros for a process that is gone.
 struct ProcessStat {
   pid_t parent = 0;
-  std::int64_t page_faults = 0;
-  std::int64_t user_ticks = 0;
-  std::int64_t system_ticks = 0;
   bool runs = false;  ///< Or is ready to.
+  bool is_zombie = false;
 };
 ProcessStat stat_of(pid_t pid);
 std::vector<pid_t> all_processes();
+/// What the process was started with.
+Environment environment_of(pid_t pid);
 /// Whether the process was started with this NAME=VALUE.
 bool has_variable(pid_t pid, const std::string& variable);
 /// Of all the processes on this host that began with this value of a variable.

@@ -1,10 +1,12 @@
 #include "launch/os/stuck_connections.hpp"
 
+#include <arpa/inet.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <regex>
 #include <sstream>
 #include <string>
 
@@ -27,6 +29,14 @@ std::vector<RemoteEnd> stuck_connections(std::istream& table) {
       found.push_back({ntohl(end.ip), end.port});
   }
   return found;
+}
+
+std::optional<RemoteEnd> failed_connection(const std::string& line) {
+  static const std::regex kWords(R"(connect\(\) to ([\d.]+):(\d{1,5}) failed)");
+  std::smatch found;
+  if (!std::regex_search(line, found, kWords)) return std::nullopt;
+  return RemoteEnd{ntohl(inet_addr(found.str(1).c_str())),
+                   static_cast<std::uint16_t>(std::stoi(found.str(2)))};
 }
 
 }  // namespace sbx::launch

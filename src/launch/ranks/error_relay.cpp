@@ -70,12 +70,14 @@ bool ErrorRelay::take(const std::string& line) {
     has_ranks_ = true;
   }
   if (words.starts_with(pulse::kStoreElsewhereWords)) has_store_to_test_ = true;
-  for (const char* word : {pulse::kRankBegan, pulse::kRankFinished, pulse::kOtherFinished}) {
+  for (const char* word :
+       {pulse::kRankBegan, pulse::kRankFinished, pulse::kOtherFinished, pulse::kRankUnderHydra}) {
     if (words.starts_with(word)) words_.insert(word);
   }
   if (words.starts_with(pulse::kLeftMpiWords)) ++outside_mpi_;
   if (words.starts_with(pulse::kExitsWords)) --outside_mpi_;
   if (words.starts_with(pulse::kWorkingWords)) heard_work_ = true;
+  if (words.starts_with(pulse::kWorksOutsideWords)) heard_work_outside_ = true;
   if (words.starts_with(pulse::kTeamOpensWords)) ++open_teams_;
   if (words.starts_with(pulse::kTeamClosesWords)) --open_teams_;
   if (words.starts_with(pulse::kAwaitsTestWords)) awaits_test_ = true;

@@ -41,6 +41,8 @@ class ErrorRelay {
   [[nodiscard]] bool has_store_to_test() const { return has_store_to_test_; }
   /// Whether a rank has said since the last call that it is working.
   bool heard_work() { return heard_work_.exchange(false); }
+  /// The same outside a Run.
+  bool heard_work_outside() { return heard_work_outside_.exchange(false); }
 
  private:
   void relay(const std::stop_token& stop);
@@ -52,6 +54,7 @@ class ErrorRelay {
   bool stop_failed_ = false;
   bool mpi_has_failed_ = false;
   std::atomic<bool> heard_work_ = false;
+  std::atomic<bool> heard_work_outside_ = false;
   std::set<std::string_view> words_;
   int outside_mpi_ = 0;
   std::atomic<int> open_teams_ = 0;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "launch/membership/pmix_exchange.hpp"
+#include "launch/os/stuck_connections.hpp"
 
 namespace sbx::launch {
 
@@ -50,6 +51,7 @@ struct Signal {
 using ToShepherd = std::variant<Assignment, Blob, Signal>;
 
 /// A blob is the local part of a fence. A report of no trouble says that all ranks have finished.
-using FromShepherd = std::variant<Blob, Report>;
+/// An end is one that a rank could not connect to.
+using FromShepherd = std::variant<Blob, Report, RemoteEnd>;
 
 }  // namespace sbx::launch

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/background.hpp"
 #include "launch/os/process.hpp"
 #include "launch/os/touched_pages.hpp"
 #include "pulse/page.hpp"
@@ -14,16 +15,16 @@ namespace {
 
 constexpr Time kShortestPeriod{200};
 constexpr Time kLongestPeriod{2000};
-/// Fewer ticks of the processor's clock say too little about where the time goes.
-constexpr std::int64_t kTicksToJudge = 30;
-/// MPI polls through system calls. While it waits, user time is 0.1 to 1.2 times system time.
-constexpr std::int64_t kLeastUserToSystem = 5;
 /// A wait in MPI touches 20 to 70 pages, however long it lasts. See journal/work-in-the-kernel.md.
 constexpr std::int64_t kLeastPagesOfWork = 192;
 /// A helper that does less than this only watches or logs.
 constexpr double kMostTicksOfMonitor_per_s = 10;
 constexpr double kMostBytesOfMonitor_per_s = 1e7;
-constexpr std::int64_t kPageBytes = 4096;
+
+bool awaits_launcher(pid_t pid) {
+  const std::string socket = environment_of(pid)["PMI_FD"];
+  return !socket.empty() && is_reading(pid, std::atoi(socket.c_str()));
+}
 
 }  // namespace
 
@@ -43,13 +44,17 @@ void ProcessWatch::add_to(PulseSample& sample, Time now) {
     if (next_scan_ > Time{0}) sample.moved |= scan(sample.arriving);
     if (sample.moved) looked_.reset();
     sample.moved = sample.moved || touches_memory(now);
+    sample.moved |= runs_own_code(now);
     next_scan_ = now + period_;
   }
   const auto polls = [&](const auto& entry) {
     return entry.second.polls && std::ranges::count(sample.arriving, entry.first) == 0;
   };
   const auto waiting = std::ssize(sample.arriving) + std::ranges::count_if(processes_, polls);
-  sample.waiting = waiting > 0;
+  sample.launching = sample.position.runs == 0 && std::ranges::any_of(processes_, [](auto& entry) {
+                       return entry.second.awaits_launcher;
+                     });
+  sample.waiting = waiting > 0 || sample.launching;
   sample.asleep = !ranks_ || waiting < *ranks_;
 }
 
@@ -61,12 +66,12 @@ bool ProcessWatch::scan(const std::vector<int>& arriving) {
     if (std::ranges::count(arriving, pid) > 0 || !has_variable(pid, variable_)) continue;
     Process& process = processes_[pid] = before[pid];
     process.stat = stat_of(pid);
-    const Usage then = process.last;
-    if (!process.update(usage_of(pid, process.stat))) continue;
-    const Usage& now = process.last;
-    const auto ticks = static_cast<double>(now.user_ticks + now.system_ticks - then.user_ticks -
-                                           then.system_ticks);
-    const auto bytes = static_cast<double>(now.transfers - then.transfers);
+    const base::Usage usage = base::usage_of(pid);
+    const base::Usage added = usage - process.last;
+    process.awaits_launcher = added == base::Usage{} && awaits_launcher(pid);
+    if (!process.update(usage)) continue;
+    const auto ticks = static_cast<double>(added.ticks());
+    const auto bytes = static_cast<double>(added.transfers);
     moved |= ticks > kMostTicksOfMonitor_per_s * seconds(period_) + 1 ||
              bytes > kMostBytesOfMonitor_per_s * seconds(period_);
     moved_a_little.push_back(pid);
@@ -98,28 +103,50 @@ bool ProcessWatch::touches_memory(Time now) {
   return false;
 }
 
-bool ProcessWatch::Process::update(const Usage& usage) {
+// By its ticks, MPI that polls shared memory looks like work, and ranks that take turns to compute
+// look like a wait.
+bool ProcessWatch::runs_own_code(Time now) {
+  if (search_.valid()) {
+    if (search_.wait_for(Time{0}) != std::future_status::ready) return false;
+    bool works = false;
+    for (const auto& [pid, place] : search_.get()) {
+      works |= place == Whereabouts::own_code;
+      if (processes_.contains(pid)) processes_[pid].is_in_mpi = place == Whereabouts::mpi;
+    }
+    return works;
+  }
+  if (now < next_search_) return false;
+  next_search_ = now + look_period_ / 2;
+  std::map<pid_t, bool> polls_by_calls;
+  for (auto& [pid, process] : processes_) {
+    const base::Usage added = process.last - std::exchange(process.sought, process.last);
+    if (process.is_only_busy && added.transfers == 0 && process.stat.parent != getpid())
+      polls_by_calls[pid] = !process.is_in_user_mode;
+  }
+  if (polls_by_calls.empty()) return false;
+  search_ = base::in_background([polls_by_calls] {
+    std::map<pid_t, Whereabouts> places;
+    for (const auto& [pid, polls] : polls_by_calls) {
+      places[pid] = whereabouts_of(pid, polls);
+      if (places[pid] == Whereabouts::own_code) break;
+    }
+    return places;
+  });
+  return false;
+}
+
+bool ProcessWatch::Process::update(const base::Usage& usage) {
   const bool transferred = usage.transfers != last.transfers;
   const bool slept = std::exchange(last, usage) == usage;
-  const std::int64_t user = usage.user_ticks - judged.user_ticks;
-  const std::int64_t system = usage.system_ticks - judged.system_ticks;
-  if (!transferred && !slept && user + system < kTicksToJudge) return false;
+  const base::Usage added = usage - judged;
+  if (!transferred && !slept && !added.can_be_judged()) return false;
   judged = usage;
-  const bool worked = transferred || (!slept && user > kLeastUserToSystem * system);
+  is_in_user_mode = added.is_in_user_mode();
+  is_only_busy = !transferred && !slept;
+  const bool worked = transferred || (!slept && is_in_user_mode && !is_in_mpi);
   const bool polled = std::exchange(polls, !worked && !slept);
   // A wait counts from its beginning.
   return worked || (polls && !polled);
-}
-
-ProcessWatch::Usage ProcessWatch::usage_of(pid_t pid, const ProcessStat& stat) {
-  Usage usage{stat.page_faults * kPageBytes, stat.user_ticks, stat.system_ticks};
-  std::ifstream io(fmt::format("/proc/{}/io", pid));
-  std::string name;
-  // Calls that move nothing, `syscr` and `syscw`, are how some programs poll.
-  for (std::int64_t count = 0; io >> name >> count;) {
-    if (!name.starts_with("sysc")) usage.transfers += count;
-  }
-  return usage;
 }
 
 }  // namespace sbx::launch

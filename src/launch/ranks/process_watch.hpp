@@ -8,9 +8,11 @@
 #include <optional>
 #include <string>
 
+#include "base/usage.hpp"
 #include "launch/membership/pulse_sample.hpp"
 #include "launch/membership/settings.hpp"
 #include "launch/os/process.hpp"
+#include "launch/os/whereabouts.hpp"
 
 namespace sbx::launch {
 
@@ -27,30 +29,29 @@ class ProcessWatch {
   void add_to(PulseSample& sample, Time now);
 
  private:
-  struct Usage {
-    std::int64_t transfers = 0;  ///< The bytes of its page faults, reads and writes.
-    std::int64_t user_ticks = 0;
-    std::int64_t system_ticks = 0;
-
-    bool operator==(const Usage&) const = default;
-  };
   struct Process {
-    Usage judged;  ///< When `polls` was last decided.
-    Usage last;
+    base::Usage judged;  ///< When `polls` was last decided.
+    base::Usage sought;  ///< When the last search for own code began.
+    base::Usage last;
     bool polls = false;
+    bool is_only_busy = false;  ///< It has neither slept nor moved any bytes.
+    bool is_in_user_mode = false;
+    bool is_in_mpi = false;        ///< By that search.
+    bool awaits_launcher = false;  ///< As MPICH does in MPI_Init, until all ranks are there.
     ProcessStat stat{};
 
     /// Returns whether it has got on.
-    bool update(const Usage& usage);
+    bool update(const base::Usage& usage);
   };
 
   /// Returns whether any process has got on.
   bool scan(const std::vector<int>& arriving);
   /// Whether one has been busy in the kernel. Call it after each scan that found no work.
   bool touches_memory(Time now);
+  /// Whether one that only uses its processor has been found at work. Call it after each scan.
+  bool runs_own_code(Time now);
   /// Whether it has an ancestor that waits in MPI, and so not for it.
   [[nodiscard]] bool is_helper(pid_t pid) const;
-  static Usage usage_of(pid_t pid, const ProcessStat& stat);
 
   std::string variable_;
   std::optional<int> ranks_;
@@ -60,6 +61,8 @@ class ProcessWatch {
   Time look_period_;
   std::optional<Time> looked_;  ///< At their memory, if no other work has been seen since.
   std::future<bool> look_;
+  Time next_search_{0};
+  std::future<std::map<pid_t, Whereabouts>> search_;
 };
 
 }  // namespace sbx::launch

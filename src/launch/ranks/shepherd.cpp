@@ -136,6 +136,7 @@ class Shepherd {
     if (size <= 0) return;
     pass_on({buffer_.data(), static_cast<std::size_t>(size)});
     rank.last_words.add({buffer_.data(), static_cast<std::size_t>(size)}, now_);
+    for (const RemoteEnd& end : rank.last_words.take_failed_connections()) tell(end);
   }
 
   void reap() {

@@ -1,0 +1,13 @@
+# A supervisor took a lost host for a bug
+
+A model that tested the first fixes after 0.5 (tools) found it. Script: `supervise_takes_lost_host_for_a_bug`.
+
+**How it showed.** A host rebooted for 15 s. Five launches failed in under 10 s, and the job ended with 255.
+
+**Cause.** Every code but 137 counted as the program's own.
+
+**Fix.** [A failed launch counts as a lost machine](../whom-a-supervisor-blames.md), and the pauses double.
+
+**Test.** `test_launches_that_fail_after_one_has_not_are_a_lost_hosts`.
+
+**Cost, and what is left.** A host that is gone for good ends the job only after about eight minutes.

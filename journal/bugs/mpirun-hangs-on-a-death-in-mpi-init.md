@@ -1,0 +1,13 @@
+# A supervisor waited for ever for a deadlocked mpirun
+
+A model that tested the first fixes after 0.5 (mainjob) found it. Script: `supervise_hangs_on_a_fault_in_mpi_init`.
+
+**How it showed.** After a kill in `MPI_Init`, `mpirun` stayed, with only zombies for children.
+
+**Cause.** The stall timer applied only while a rank was in a run or polled.
+
+**Fix.** It also applies once a rank has ended unfinished, while its launcher is still there. The first version knew the launcher by its handler for SIGUSR1, and 23 of 24 jobs still hung. With the zombies as evidence too, none of 24 did.
+
+**Test.** `test_a_launcher_that_hangs_on_a_rank_that_died_before_any_run`.
+
+**Cost, and what is left.** The restart comes after the stall timeout and 10 s.

@@ -1,0 +1,74 @@
+"""A supervisor notices hangs outside a Run, takes no work for one, and outwaits a lost host."""
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.launch.nodes import SOLVER, sbx, starts, step
+from tests.launch.test_launch_supervise import MPIRUN
+
+SPINNING = [{"self,tcp": "self,vader", "1": "0"}.get(word, word) for word in MPIRUN]
+
+
+def supervise(script: str, folder: Path, options: str,
+              mpirun: list[str] = MPIRUN) -> "subprocess.CompletedProcess[str]":
+    return sbx("supervise", "--stall-timeout", 2, "--max-failures", 2, "--", "sh", "-c",
+               f'{script}\nexec "$@"', sys.executable, *mpirun, SOLVER, folder, "steps=5",
+               *options.split())
+
+
+@pytest.mark.parametrize("wait", ["deadlock", "hang"])
+def test_a_wait_that_spins_on_shared_memory_is_no_work(tmp_path: Path, wait: str) -> None:
+    result = supervise("", tmp_path, f"before=1 rank=1 do={wait} once=1", SPINNING)
+    assert result.returncode == 0 and "outside a Run" in result.stderr
+
+
+def test_nor_is_a_programs_own_polling(tmp_path: Path) -> None:
+    result = supervise("", tmp_path, "before=1 rank=1 do=poll once=1")
+    assert result.returncode == 0 and "outside a Run" in result.stderr
+
+
+def test_a_rank_may_compute_while_another_spins(tmp_path: Path) -> None:
+    result = supervise("", tmp_path, "before=1 rank=1 do=compute", SPINNING)
+    assert (result.returncode, len(starts(tmp_path))) == (0, 2)
+
+
+def test_ranks_may_take_turns_to_compute(tmp_path: Path) -> None:
+    on_four = ["4" if word == "2" else word for word in MPIRUN]
+    result = supervise("", tmp_path, "before=1 do=turns", on_four)
+    assert (result.returncode, len(starts(tmp_path))) == (0, 4)
+
+
+def test_a_rank_on_another_host_may_compute(tmp_path: Path) -> None:
+    """Rank 1 does not find the folder, and its process does not show the variable."""
+    elsewhere = '[ "$PMIX_RANK" = 0 ] || SBX_PULSE="absent] sbx: [$SBX_PULSE"; exec "$@"'
+    result = supervise("", tmp_path, "before=1 rank=1 do=compute",
+                       [*MPIRUN, "sh", "-c", elsewhere, "sh"])
+    assert (result.returncode, len(starts(tmp_path))) == (0, 2) and "working" not in result.stderr
+
+
+def test_a_launcher_that_hangs_on_a_rank_that_died_before_any_run(tmp_path: Path) -> None:
+    rank = f"PMI_RANK=0 OMPI_MCA_ess_singleton_isolated=1 {SOLVER} {tmp_path} before=1 do=segv"
+    result = supervise(f'[ $SBX_JOB_START = 1 ] && {{ {rank} & exec sleep 1000; }}', tmp_path, "")
+    assert result.returncode == 0 and "its launcher has hung" in result.stderr
+
+
+def test_ranks_that_sleep_in_mpi_init_as_under_mpich(tmp_path: Path) -> None:
+    rank = 'import os; os.dup2(os.pipe()[0], 9); os.read(9, 1)'
+    result = supervise(f'[ $SBX_JOB_START = 1 ] && PMI_FD=9 exec "$0" -c "{rank}"', tmp_path, "")
+    assert result.returncode == 0 and "no progress" in result.stderr
+
+
+def test_launches_that_fail_after_one_has_not_are_a_lost_hosts(tmp_path: Path) -> None:
+    result = supervise("case $SBX_JOB_START in 2|3|4) exit 255; esac", tmp_path,
+                       "at=2 rank=1 do=70 once=1")
+    assert (result.returncode, step(tmp_path)) == (0, 5)
+    never = supervise("exit 255", tmp_path, "")
+    assert (never.returncode, never.stderr.count("running it again")) == (255, 1)
+
+
+@pytest.mark.parametrize(("hydra", "code"), [("MPI_LOCALRANKID=0", 0), ("", 9)])
+def test_9_is_a_kill_only_from_mpichs_launcher(tmp_path: Path, hydra: str, code: int) -> None:
+    script = f'[ $SBX_JOB_START = 3 ] || {{ {hydra} "$@" steps=0; exit 9; }}'
+    assert supervise(script, tmp_path, "").returncode == code

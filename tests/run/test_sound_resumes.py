@@ -68,3 +68,34 @@ def test_a_trial_with_a_hard_source_that_is_released_may_be_extended(tmp_path: P
     assert "another problem" in refusal(start, "parts", 100, 5)
     assert np.all(start("parts", 100) == start("whole", 100))
     start("parts", 110)""", tmp_path)
+
+
+def test_a_kept_snapshot_follows_the_last_output(tmp_path: Path) -> None:
+    check("""
+    for at, steps, given_up in (3, 6, 0), (5, 6, 6), (5, 7, 6), (9, 9, 6):
+        u[...] = 0
+        with open_run("run", steps, compress="lossless") as run:
+            run.protect_field("u", u, *where)
+            run.output_steps(at=[at])
+            run.solve(**count(u), after_step=lambda n: run.keep("snapshot", u, *where))
+            run.recall("snapshot", v, *where)
+            assert np.all(v == at) and run.statistics().steps_given_up == given_up""", tmp_path)
+
+
+def test_a_later_shots_sum_resumes_on_other_ranks_after_the_same_shots(tmp_path: Path) -> None:
+    program = """
+    def start(shot):
+        u[...], total = 0, np.array([len(u) + comm.rank - (comm.size - 1) / 2])
+        with open_run(shot, 9, compress="lossless") as run:
+            run.independent()
+            run.protect_field("u", u, *where)
+            run.protect_bytes("total", total.tobytes, lambda s: np.copyto(total, np.frombuffer(s)),
+                              per_rank="sum")
+            run.solve(**count(u), after_step=lambda n: np.add(total, len(u), out=total))
+        assert comm.allreduce(total[0]) == 120
+    start("a")
+    if comm.size == 3: assert "does not vouch" in refusal(start, "c")
+    start("b")
+    start("c")"""
+    for machines in 2, 3:
+        check(program, tmp_path, machines=machines)

@@ -68,3 +68,6 @@ A store of 0.5 has no list. Any step that a later release took is newer than its
 
 A finished outer run takes no step, so its program never makes the inner runs. If only their options change, the start makes exactly the calls of an unchanged one.
 sbx could only repeat or refuse every such run, and a finished run must give its result. So the outer run needs the inner ones' settings, and then starts over with them.
+
+An unfinished outer run now starts over too if it resumes an inner run that has become too lossy (`test_so_does_an_exact_one_that_meets_an_inner_run_which_is_too_lossy`).
+If the stop fell between two inner runs, the next is merely tighter than the last, as in an inversion that tightens by plan.

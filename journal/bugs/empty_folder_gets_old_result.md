@@ -19,5 +19,7 @@ That part was undone. `test_an_emptied_folder_with_its_old_archive_can_resume` s
 **What was left,** until [such starts were refused](../marks-and-names.md). An unfinished run is still resumed (`empty_folder_resumes_unfinished_run`). Starting over would keep a job from ever ending if its folder is wiped between allocations,
 and nothing tells the two apart. So is a run in turn, since its partner may be unfinished. And any folder that is given the old archive takes its result.
 
-**A regression that stays.** A model that tested the fix found `scratch_forward_folder_repeats_shots`: a survey that removes its forward folders repeats those runs, and so their finished readers.
+**A regression.** A model that tested the fix found `scratch_forward_folder_repeats_shots`: a survey that removes its forward folders repeated those runs, and so their finished readers.
+A reader now keeps a digest of all that its input has stored, with its bounds, last state, `Bytes` and traces. It keeps its steps if those come out the same, bit for bit and on the same boxes.
+That costs a checksum of each frame. The forward runs are still repeated. The test is `test_a_reader_keeps_its_result_if_the_frames_come_out_the_same`.
 It also saw a removed backward folder get 64 once its frames were erased. Nothing tells such a folder from one that was removed to start over. The fix stays, since the old bug was a wrong answer with exit code 0.

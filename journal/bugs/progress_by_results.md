@@ -23,4 +23,5 @@ Counting any save past the resumed step as progress needs no memory, but retries
 **Cost.** A survey whose shots all end with the same state, bit for bit, gives up after over 30 crashes in a row. `finish` takes one more checksum and one more sum.
 
 **What is left.** Runs that are named after the time are still retried without end if their results differ at each start
-(`new_folders_and_new_results`). A launcher sees the same of a sound survey.
+(`new_folders_and_new_results`). No fix is possible. Take a sound survey that names its folders after the time, keeps its own list of finished shots, and fails with that code after every two.
+In each start both programs finish two runs with new names and new results, and exit alike. So a launcher that gives up on the first after `k` starts also gives up on such a survey of over `2k` shots, which must go on.

@@ -12,5 +12,5 @@ Two models found it while testing the work on surveys, with `quick_look_hides_th
 
 **Test.** `test_a_store_that_does_not_suit_hides_no_other`, in `test_following.py`.
 
-**Not mended.** `upgrade_new_folder_starts_over`: an exact run of 0.3 stored nothing to compare with. Trusting its fingerprint would give one shot of a survey another's
-answer, so the first job after the upgrade must be given the old folder.
+**Mended later.** `upgrade_new_folder_starts_over`: an exact run of 0.3 stored nothing to compare with. Trusting any fingerprint would give one shot of a survey another's
+answer. But that of `sbx-wave` covers its whole problem, and it now tells the library so. The test is `test_a_new_folder_goes_on_from_an_exact_run_of_0_3`. Other programs must be given the old folder once.

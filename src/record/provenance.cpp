@@ -70,16 +70,23 @@ void set_program(std::optional<std::uint64_t> digest, Modules modules) {
   program = digest ? *digest : unknown_program();
 }
 
-Provenance take_provenance(const comm::Communicator& comm, bool has_body, std::uint64_t boxes,
-                           std::vector<InputDigest> inputs) {
-  if (!has_body) return {.program = kNoBody};
+Provenance provenance_of_inputs(const comm::Communicator& comm, std::uint64_t boxes,
+                                std::vector<InputDigest> inputs) {
   std::vector digests{of_rank(comm, boxes)};
   for (const InputDigest& input : inputs) digests.push_back(of_rank(comm, input.digest));
   comm.start_all_reduce(std::span(digests), MPI_BXOR).wait();
   for (std::size_t i = 0; i < inputs.size(); ++i) inputs[i].digest = digests[i + 1];
+  return {.boxes = digests[0], .inputs = std::move(inputs)};
+}
+
+Provenance take_provenance(const comm::Communicator& comm, bool has_body, std::uint64_t boxes,
+                           std::vector<InputDigest> inputs) {
+  if (!has_body) return {.program = kNoBody};
+  Provenance provenance = provenance_of_inputs(comm, boxes, std::move(inputs));
+  provenance.program = of_builds(comm, own_program());
   const std::uint64_t code = own_modules().code;
-  return {of_builds(comm, own_program()), digests[0], std::move(inputs),
-          comm.all(code != 0) ? of_builds(comm, code) : 0};
+  if (comm.all(code != 0)) provenance.code = of_builds(comm, code);
+  return provenance;
 }
 
 void note_late_modules(const comm::Communicator& comm, Provenance& provenance) {

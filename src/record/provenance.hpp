@@ -14,6 +14,9 @@ namespace sbx::run {
 /// Of a run that has `Bytes` other than notes. `boxes` and `inputs` are this rank's. Collective.
 Provenance take_provenance(const comm::Communicator& comm, bool has_body, std::uint64_t boxes,
                            std::vector<InputDigest> inputs);
+/// The same without the program.
+Provenance provenance_of_inputs(const comm::Communicator& comm, std::uint64_t boxes,
+                                std::vector<InputDigest> inputs);
 
 /// Adds those that an interpreter has imported since its first run was made. Collective.
 void note_late_modules(const comm::Communicator& comm, Provenance& provenance);

@@ -32,6 +32,7 @@ struct Process {
   std::set<Dependencies*> runs;
   /// These outlast their runs, which a garbage collector frees at another time on each rank.
   std::map<fs::path, Pass> passes;
+  std::map<fs::path, std::uint64_t> digests;  ///< See `Input::results`.
   std::set<fs::path> with_results;
   std::map<fs::path, std::set<fs::path>> readers;  ///< And what each has read.
   std::int64_t restores = 0;
@@ -125,10 +126,21 @@ void Dependencies::note_pass(const Pass& pass) {
   }
   if (!pass_) open_ = ++process().restores;
   if (!folder_.empty()) pass_ = process().passes[folder_] = pass;
-  for (const Input& input : leeway_->inputs) {
-    process().read.insert(normal(folder_ / input.folder));
-    process().readers[folder_].insert(normal(folder_ / input.folder));
+  process().digests[folder_] = 0;
+  for (Input& input : leeway_->inputs) {
+    const fs::path folder = normal(folder_ / input.folder);
+    process().read.insert(folder);
+    process().readers[folder_].insert(folder);
+    // A run that was worked out again with the same bits serves as well.
+    if (input.results != 0 && process().digests[folder] == input.results &&
+        process().passes.at(folder).run != input.pass.run)
+      input.pass = process().passes.at(folder);
   }
+}
+
+void Dependencies::note_digest(std::uint64_t results) const {
+  const std::scoped_lock lock(process().mutex);
+  if (pass_) process().digests[folder_] = results;
 }
 
 void Dependencies::note_results(std::int64_t first_result) const {
@@ -183,9 +195,10 @@ void Dependencies::note_read(const std::string& array, std::int64_t step) const 
       reader->note_recall({name, array, step, true},
                           input != inputs.end() && input->pass == *pass_);
     if (input == inputs.end()) {
-      inputs.push_back({name, *pass_, false, true});
+      inputs.push_back({name, *pass_, false, true, process().digests[folder_]});
     } else if (!is_replaced(*input, *pass_)) {
-      *input = {name, *pass_, input->is_scratch || input->pass.run != pass_->run, true};
+      *input = {name, *pass_, input->is_scratch || input->pass.run != pass_->run, true,
+                process().digests[folder_]};
     }
   }
   auto& early = process().read_early;

@@ -37,6 +37,8 @@ class Dependencies {
   /// It is at its end, and has frames or kept arrays that a later run may read. It had given up
   /// `first_result` steps when it first got there.
   void note_results(std::int64_t first_result) const;
+  /// See `Input::results`.
+  void note_digest(std::uint64_t results) const;
   /// Its store is from before 0.4, and names no inputs. So it may have read any run that is still
   /// open and has results, as that was at its first finish. Collective.
   void assume_open_runs();

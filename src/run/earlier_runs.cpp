@@ -2,25 +2,26 @@
 
 #include <algorithm>
 #include <atomic>
-#include <cmath>
 #include <map>
 #include <mutex>
 #include <set>
 
-#include "base/checksum.hpp"
-#include "record/nodes.hpp"
+#include "run/problem_summary.hpp"
 #include "store/format/serial.hpp"
 
 namespace sbx::run {
 namespace {
 
-/// A manifest has the details of so many of the first runs, and of the latest. Any other counts as
-/// changed if it is worked out again.
+/// A manifest has the details of so many of the first runs, of the latest, and of those that save
+/// nothing. Any other counts as changed if it is worked out again.
 constexpr std::size_t kDetailedRuns = 128;
+/// A program may solve millions of small problems with no store.
+constexpr std::int64_t kMostRunsWithNoStore = 4096;
 
 struct Process {
   std::mutex mutex;
   std::atomic<std::int64_t> runs_made = 0;
+  std::atomic<std::int64_t> runs_with_no_store = 0;
   std::vector<EndedRun> ended;
   /// For each pass, the first of those that is it or came after it.
   std::map<std::uint64_t, std::size_t> known_from;
@@ -33,13 +34,7 @@ Process& process() {
 }
 
 bool is_same_problem(const EarlierRun& a, const EarlierRun& b) {
-  constexpr double kLastDigits = 1e-4;
-  if (!a.details || !b.details) return false;
-  const ProblemSummary& one = a.details->problem;
-  const ProblemSummary& other = b.details->problem;
-  const auto is_near = [](double x, double y) { return std::abs(x - y) <= kLastDigits; };
-  return one.digest == other.digest && (one.boxes != other.boxes || one.inputs == other.inputs) &&
-         std::ranges::equal(one.sums, other.sums, is_near);
+  return a.details && b.details && run::is_same_problem(a.details->problem, b.details->problem);
 }
 
 bool counts(const EndedRun& now) { return !now.is_later && now.run.is_compared; }
@@ -99,27 +94,19 @@ bool has_same_results(const EarlierRun& old, const EndedRun& now,
 
 }  // namespace
 
-ProblemSummary summary_of(const CheckRecord& record, const std::string& fingerprint, State& state) {
-  const auto& outline = record.identity.outline;
-  const Provenance& provenance = record.program.provenance;
-  ProblemSummary summary{.digest = base::checksum(std::as_bytes(std::span(fingerprint))),
-                         .boxes = provenance.boxes};
-  for (const InputDigest& input : provenance.inputs)
-    summary.inputs = scramble(summary.inputs + input.digest);
-  const Sketch sketch = outline ? outline->sketch : state.sketch();
-  if (outline) summary.digest += scramble(outline->kind) + outline->units;
-  // Each row counts by its direction and the logarithm of its norm, so all changes are relative.
-  for (std::size_t row = 0; row < sketch.arrays(); ++row) {
-    const double norm = sketch.norm(row);
-    if (!std::isnormal(norm)) continue;
-    summary.sums[row % summary.sums.size()] += std::log(norm);
-    for (std::size_t place = row; const double sum : sketch.sums(row))
-      summary.sums[place++ % summary.sums.size()] += sum / norm;
-  }
-  return summary;
-}
-
 EarlierRuns::EarlierRuns(Leeway& leeway) : leeway_(&leeway), number_(++process().runs_made) {}
+
+bool EarlierRuns::is_full() { return process().runs_with_no_store >= kMostRunsWithNoStore; }
+
+double EarlierRuns::unsaved_tolerance() {
+  const std::scoped_lock lock(process().mutex);
+  double highest = 0;
+  for (const EndedRun& one : process().ended) {
+    if (!one.saves && one.run.details.value().loss.error > 0)
+      highest = std::max(highest, one.allowed.error);
+  }
+  return highest;
+}
 
 bool EarlierRuns::has_ended(std::uint64_t store) {
   const std::scoped_lock lock(process().mutex);
@@ -249,12 +236,16 @@ bool EarlierRuns::has_lost_input() const {
 void EarlierRuns::adopt() {
   const auto stored = leeway_->earlier_runs.value_or(std::vector<EarlierRun>{});
   auto runs = Pairing(stored, present_).missing;
+  std::set<std::uint64_t> unsaved;
   for (const EndedRun& now : present_) {
     if (!now.is_later) runs.push_back(now.run);
+    if (!now.saves) unsaved.insert(now.run.pass_id);
   }
   std::set<std::uint64_t> rest(skipped_.begin(), skipped_.end());
   for (const EarlierRun& one : runs) rest.erase(one.pass_id);
-  for (std::size_t i = kDetailedRuns; i + kDetailedRuns < runs.size(); ++i) runs[i].details.reset();
+  for (std::size_t i = kDetailedRuns; i + kDetailedRuns < runs.size(); ++i) {
+    if (!unsaved.contains(runs[i].pass_id)) runs[i].details.reset();
+  }
   for (const EndedRun& now : present_) rest.erase(now.run.pass_id);
   for (const std::uint64_t id : rest) runs.push_back({.pass_id = id, .is_compared = false});
   leeway_->earlier_runs = std::move(runs);
@@ -275,6 +266,7 @@ void EarlierRuns::note_end(EndedRun run) const {
     process().known_from.emplace(one.pass_id, place);
   // From now on it stands for the runs in its loop, which a resume skips.
   for (EndedRun& inner : ended) inner.run.is_compared &= inner.outer_store != run.store;
+  if (place == ended.size() && run.folder.empty()) ++process().runs_with_no_store;
   if (place == ended.size()) ended.emplace_back();
   run.number = number_;
   // A member may be finished after its leader, with which the group is gone.

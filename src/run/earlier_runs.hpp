@@ -10,7 +10,6 @@
 
 #include "comm/communicator.hpp"
 #include "record/record.hpp"
-#include "record/state.hpp"
 
 namespace sbx::run {
 
@@ -22,6 +21,7 @@ struct EndedRun {
   Loss allowed{};                  ///< By this start.
   std::uint64_t outer_store = 0;   ///< Of the run in whose loop it ended, if any.
   bool is_newer_than_0_5 = false;  ///< A later release has begun and saved its pass.
+  bool saves = true;
   bool has_steps_since_0_5 = false;
   bool grows_by_windows = false;
   bool has_lost_frames = false;  ///< They are erased, and it does not make them again by itself.
@@ -36,13 +36,10 @@ struct EndedRun {
   bool may_be_inner = false;
   static auto fields(auto& s) {
     return std::tie(s.store, s.folder, s.run, s.allowed, s.outer_store, s.is_newer_than_0_5,
-                    s.has_steps_since_0_5, s.grows_by_windows, s.has_lost_frames, s.is_later,
-                    s.may_be_beside, s.may_be_inner);
+                    s.saves, s.has_steps_since_0_5, s.grows_by_windows, s.has_lost_frames,
+                    s.is_later, s.may_be_beside, s.may_be_inner);
   }
 };
-
-/// The last `state` stands in for a missing outline. Collective.
-ProblemSummary summary_of(const CheckRecord& record, const std::string& fingerprint, State& state);
 
 /// Those of one run. Its `leeway` has them as they were when its steps were taken.
 class EarlierRuns {
@@ -61,6 +58,10 @@ class EarlierRuns {
 
   explicit EarlierRuns(Leeway& leeway);
 
+  /// Whether the process takes no more runs that have no store.
+  [[nodiscard]] static bool is_full();
+  /// The highest of those that were lossy and save nothing, and so have other noise in each start.
+  [[nodiscard]] static double unsaved_tolerance();
   [[nodiscard]] static bool has_ended(std::uint64_t store);
   /// Finds this start's, for the run of this `store` and pass. Collective.
   void find(const comm::Communicator& comm, std::uint64_t store, std::uint64_t pass_id);

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <random>
 
@@ -10,10 +11,17 @@
 #include "checkpoint/host/teams.hpp"
 #include "checkpoint/kept.hpp"
 #include "record/nodes.hpp"
+#include "record/provenance.hpp"
 #include "run/impl.hpp"
+#include "run/problem_summary.hpp"
 
 namespace sbx {
 namespace {
+
+std::uint64_t digest_of(const auto&... values) {
+  const std::string text = (fmt::format("{} ", values) + ...);
+  return base::checksum(std::as_bytes(std::span(text)));
+}
 
 bool are_all_independent(const comm::Communicator& comm) {
   return comm.any(base::environment_text("SBX_INDEPENDENT_RUNS") == "1");
@@ -23,7 +31,7 @@ std::string may_have_used(const std::string& folder) {
   return fmt::format(
       "its body may have used results of {}, which are new to it. If it uses none of other runs, "
       "call run.independent(), or set SBX_INDEPENDENT_RUNS=1",
-      folder);
+      folder.empty() ? "a run with no folder" : folder);
 }
 
 Error refusal(std::int64_t step, const std::string& cause, std::string_view more) {
@@ -41,12 +49,55 @@ void Run::Impl::declare_independent() {
 }
 
 // Only steps change a protected array, and those are compared. So a copy of one is made from no
-// other result.
-bool Run::Impl::note_stored_values(std::span<const std::byte> values) {
-  if (values.empty() || is_state(values)) return true;
+// other result, as long as it tells which step it is of. A loop may count those from 0 or from 1.
+bool Run::Impl::note_stored_values(const std::string& name, std::optional<std::int64_t> step,
+                                   std::span<const std::byte> values) {
+  own_values_ +=
+      base::checksum(values, digest_of(name, step.value_or(-1), steps_done(), comm_.rank()));
+  dependencies_.note_digest(0);
+  const bool is_own = values.empty() || is_state(values);
+  const bool is_renumbered = step && steps_done() > 0 && std::abs(*step - steps_done()) > 1;
   // What follows the loop is worked out in each start.
-  if (restored_ && !ended_ && !is_result_) accounts_.totals().leeway.has_derived_results = true;
-  return false;
+  if ((!is_own || is_renumbered) && restored_ && !ended_ && !is_result_)
+    accounts_.totals().leeway.has_derived_results = true;
+  return is_own;
+}
+
+bool Run::Impl::has_timed_results(const run::CheckRecord& stored) {
+  const auto is_from_the_middle = [this](const auto& array) {
+    return array.second > accounts_.totals().steps_given_up &&
+           (array.second < step_ || (!resumed_.was_finished && has_steps_left()));
+  };
+  const auto& end = stored.program.early_end;
+  return std::ranges::any_of(*checkpointer_.kept()->array_steps(), is_from_the_middle) ||
+         (end && end->is_for_good && steps_done() < end->last_step);
+}
+
+run::ProblemSummary Run::Impl::summarise_problem(const run::Loss& loss) {
+  run::Yield yield{.digest = digest_of(options_.checkpoint.fingerprint, steps_done(),
+                                       digest_of_outputs(steps_done())),
+                   .provenance = checks_.record().program.provenance};
+  if (!checks_.record().identity.outline)
+    yield.provenance = run::provenance_of_inputs(comm_, state_.layout(), inputs_.digests());
+  if (recorder_ != nullptr) yield.trace_squares = recorder_->squares();
+  // The error is a share of the field at its peak.
+  const double fading = std::sqrt(ledger().peak_energy() / ledger().energy());
+  yield.trace_error = is_unbounded() ? 1 : loss.error > 0 ? options_.tolerance : 0;
+  if (yield.trace_error > 0) yield.state_error = std::fmin(1, yield.trace_error * fading);
+  return run::summary_of(checks_.record().identity, yield, state_);
+}
+
+std::uint64_t Run::Impl::digest_of_results() {
+  const run::Leeway& leeway = accounts_.totals().leeway;
+  const checkpoint::Kept& kept = *checkpointer_.kept();
+  if (leeway.pass_id == 0 || (!kept.has_results() && kept.array_steps()->empty())) return 0;
+  const auto own = own_values_ + digest_of(state_.digest(), digest_of_bytes(), comm_.rank());
+  std::uint64_t digest = leeway.stored_values + comm_.all_reduce(own, MPI_SUM);
+  for (const auto& one : kept.indexes())
+    digest += digest_of(one.item.name, static_cast<int>(one.norm), one.bound, one.floor);
+  if (recorder_ == nullptr) return digest;
+  const auto squares = recorder_->squares();
+  return base::checksum(std::as_bytes(std::span(squares)), digest);
 }
 
 void Run::Impl::note_final_state() {
@@ -89,7 +140,9 @@ void Run::Impl::adopt_earlier_runs() {
 
 void Run::Impl::sign_earlier_runs(run::Leeway& stamped) {
   earlier_runs_.sign();
-  const run::Leeway& now = accounts_.totals().leeway;
+  run::Leeway& now = accounts_.totals().leeway;
+  stamped.stored_values = now.stored_values +=
+      comm_.all_reduce(std::exchange(own_values_, 0), MPI_SUM);
   stamped.pass_id = now.pass_id;
   stamped.earlier_runs = now.earlier_runs;
   stamped.has_derived_results =
@@ -98,10 +151,14 @@ void Run::Impl::sign_earlier_runs(run::Leeway& stamped) {
 }
 
 void Run::Impl::note_end_for_later_runs(const run::Loss& loss) {
-  run::EndedRun ended{.store = store_id_,
-                      .folder = dependencies_.folder(),
-                      .allowed = request_.allowed_loss(),
-                      .is_newer_than_0_5 = saves() && accounts_.totals().leeway.pass_id != 0};
+  run::EndedRun ended;
+  ended.store = store_id_;
+  ended.folder = dependencies_.folder();
+  ended.run.pass_id = pass_id();
+  ended.run.steps = steps_done();
+  ended.run.details = {digest_of(ended.folder), pass(), loss, summarise_problem(loss)};
+  ended.allowed = request_.allowed_loss();
+  ended.is_newer_than_0_5 = saves() && accounts_.totals().leeway.pass_id != 0;
   // A resume skips this run, so the one whose loop it is in answers for its results.
   const auto belongs_to = [&](Impl& outer) {
     ended.outer_store = outer.store_id_;
@@ -113,12 +170,10 @@ void Run::Impl::note_end_for_later_runs(const run::Loss& loss) {
   if (&leader() != this) belongs_to(leader());
   ended.has_steps_since_0_5 = saves() && accounts_.totals().leeway.has_steps_since_0_5;
   ended.grows_by_windows = accounts_.totals().leeway.grows_by_windows;
-  ended.has_lost_frames =
-      checkpointer_.kept()->has_discarded_parts() && (is_independent_ || has_taken_turns());
-  ended.run.pass_id = pass_id();
-  ended.run.steps = steps_done();
-  ended.run.details = {base::checksum(std::as_bytes(std::span(ended.folder))), pass(), loss,
-                       run::summary_of(checks_.record(), options_.checkpoint.fingerprint, state_)};
+  ended.saves = saves();
+  ended.has_lost_frames = stores_ && checkpointer_.kept()->has_discarded_parts() &&
+                          (is_independent_ || has_taken_turns());
+  if (stores_) dependencies_.note_digest(digest_of_results());
   earlier_runs_.note_end(std::move(ended));
 }
 
@@ -128,7 +183,8 @@ bool Run::Impl::has_taken_turns() const {
 
 bool Run::Impl::may_hold_others_results() const {
   return has_body_ && !is_independent_ &&
-         (!bytes_.empty() || accounts_.totals().leeway.has_derived_results);
+         (!bytes_.empty() || resumed_.has_timed_results ||
+          accounts_.totals().leeway.has_derived_results);
 }
 
 bool Run::Impl::is_given_more_steps(const run::CheckRecord& stored) const {
@@ -157,6 +213,7 @@ auto Run::Impl::compare_earlier_runs(const std::optional<run::CheckRecord>& stor
   const checkpoint::Kept& kept = *checkpointer_.kept();
   if (stored->program.is_before_0_6)
     leeway.has_derived_results = kept.has_results() || !kept.array_steps()->empty();
+  resumed_.has_timed_results = has_timed_results(*stored);
   if (comm_.any(open_.is_behind())) {
     const auto leads_back = [this](const checkpoint::OpenRun* other) {
       return open_.cut().link_to(other->run()).has_alternated &&
@@ -189,8 +246,9 @@ auto Run::Impl::compare_earlier_runs(const std::optional<run::CheckRecord>& stor
   // Independent teams deal their shots anew when the job has other ranks.
   const bool is_dealt_anew =
       checkpoint::teams::word() == Teams::independent && leeway.job_ranks != comm::job_size();
-  if (((change->kind == other_folder || change->kind == added_run) && is_dealt_anew) ||
-      are_all_independent(comm_)) {
+  const bool is_other_shot =
+      change->kind == other_folder || change->kind == added_run || change->folder.empty();
+  if ((is_other_shot && is_dealt_anew) || are_all_independent(comm_)) {
     checkpointer_.note_change();
     return {};
   }

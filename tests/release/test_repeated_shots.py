@@ -3,7 +3,7 @@ import shutil
 from pathlib import Path
 
 from tests.release.stopped.make import HERE, wave
-from tests.support.mpirun import needs_open_mpi, run
+from tests.support.mpirun import BUILD, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 
@@ -14,3 +14,12 @@ def test_a_removed_folder_of_0_5_gets_exact_positions(tmp_path: Path) -> None:
     for name in "out", "archive":
         shutil.rmtree(tmp_path / "wave" / name)
     assert "nearest" not in run(wave(tmp_path / "wave", 2)).stdout
+
+
+def test_a_new_folder_goes_on_from_an_exact_run_of_0_3(tmp_path: Path) -> None:
+    """That release took the first 100 steps of exact.toml."""
+    shutil.unpack_archive(HERE.parent / "exact-0.3.tar.xz", tmp_path)
+    result = run([BUILD / "bin/sbx", "run", "--machines", "2", "--ranks", "2", "--store",
+                  tmp_path / "stores", "--", BUILD / "bin/sbx-wave", HERE.parent / "exact.toml",
+                  "--out", tmp_path / "new"])
+    assert "resuming from the checkpoint of step 100" in result.stdout + result.stderr

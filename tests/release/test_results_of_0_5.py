@@ -1,7 +1,8 @@
 """Stores of 0.5 that may hold a wrong result. Each was made on two machines of one rank.
 
 Release 0.5 made outputs.tar.xz with v05/outputs.py, in 15 steps. Commit 56ff7b1a made lone.tar.xz
-with v05/lone.py. Release 0.5 made stages.tar.xz with v05/stages.py, and 3 steps.
+with v05/lone.py. Release 0.5 made stages.tar.xz with v05/stages.py, and 3 steps. It made
+movie.tar.xz with a lossy v05/movie.py.
 """
 import shutil
 from pathlib import Path
@@ -30,6 +31,12 @@ def test_a_run_follows_an_earlier_one_that_this_release_has_stepped(tmp_path: Pa
         result = mpirun([PYTHON, HERE / "stages.py", tmp_path / "out", str(steps)], (1, 1))
         assert "resuming from the checkpoint of step 2" in result.stderr
         assert int(result.stdout) == 2 * steps and ("starts over" in result.stderr) == (steps > 3)
+
+
+def test_a_second_pass_begins_in_a_start_that_stores_its_first_frames(tmp_path: Path) -> None:
+    shutil.unpack_archive(HERE / "movie.tar.xz", tmp_path)
+    for code in 75, 0:
+        mpirun([PYTHON, HERE / "movie.py", tmp_path / "out", "off"], (1, 1), code)
 
 
 def test_a_save_with_no_turns_is_not_taken_for_the_top_of_one(tmp_path: Path) -> None:

@@ -117,3 +117,16 @@ def test_erased_frames_are_made_again_in_the_start_that_needs_them(tmp_path: Pat
     assert (image == 3 * total).all()"""
     for steps in 1, 2:
         start(program, tmp_path, "", steps)
+
+
+@pytest.mark.parametrize("act", ["run.keep('picked', v, *where)", "frames.append(0, v)",
+                                 "run.end_here()"])
+def test_a_field_at_a_step_that_the_body_picks_follows_too(act: str, tmp_path: Path) -> None:
+    program = SHOTS + f"""
+    solve_shots()
+    with sbx.exit_on_error(), open_run("main", 9) as run:
+        run.protect_field("v", v, *where)
+        frames = sbx.Series(run, "frames", v.dtype, *where)
+        run.solve(**count(v), after_step=lambda n: n == total and ({act}, comm.rank or print(n)))"""
+    for pick in 3, 5:
+        assert start(program, tmp_path, "", pick).stdout == f"{pick}\n"

@@ -48,6 +48,22 @@ def test_an_outer_run_starts_over_for_its_inner_runs_loss(exact: str, tmp_path: 
     assert np.abs(again - right).max() <= 1e-6 * ("block_tolerance" in exact)
 
 
+def test_so_does_an_exact_one_that_meets_an_inner_run_which_is_too_lossy(tmp_path: Path) -> None:
+    inversion = """
+    with sbx.exit_on_error(), open_run("outer", 2, compress="off") as outer:
+        outer.protect_field("u", u, *where)
+        outer.protect_image("image", image, *where)
+        def solve_inner(n):
+            with open_run(f"inner{n}", compress=words[0]) as inner:
+                inner.solve(**swapping(inner, v))
+            if n == 2 and words[0] == "always":
+                sys.exit()
+            image[...] += v
+        outer.solve(**count(u), after_step=solve_inner)"""
+    told(inversion, tmp_path / "job", "always")
+    assert told(inversion, tmp_path / "job", "off") == told(inversion, tmp_path / "right", "off")
+
+
 def test_so_does_a_leader_for_a_window_that_it_skips(tmp_path: Path) -> None:
     windows = """
     with sbx.exit_on_error(), open_run("long", 101, compress=words[0]) as long:

@@ -2,6 +2,7 @@
 from pathlib import Path
 
 from tests.checkpoint.folders import start
+from tests.run.test_outlived_results import SWAP
 from tests.support.mpirun import needs_open_mpi
 
 pytestmark = needs_open_mpi
@@ -37,13 +38,11 @@ def test_a_second_pass_keeps_just_the_frames_from_before_the_first_step(tmp_path
 
 
 def test_it_gets_those_back_that_the_first_pass_has_erased_or_replaced(tmp_path: Path) -> None:
-    program = """
-    u[...] = first = np.random.default_rng(comm.rank).normal(size=u.shape)
+    program = SWAP + """
     with sbx.exit_on_error(), open_run("out", compress=words[0]) as run:
-        plan = run.plan_alltoallv(u.dtype, comm, [48, 48], [0, 48], [48, 48], [0, 48])
-        run.protect_field("u", u, *where)
+        solver, first = swapping(run, u), u.copy()
         rolling, slot = (sbx.Series(run, name, u.dtype, *where) for name in ("rolling", "slot"))
-        if run.begin(advance=lambda _: plan.exchange(u.copy(), u), energy=count(u)["energy"]) == 0:
+        if run.begin(**solver) == 0:
             rolling.append(0, u), slot.append(7, u)
         while run.step() or not run.audit():
             if (n := run.steps_done()) == 1:
@@ -53,6 +52,21 @@ def test_it_gets_those_back_that_the_first_pass_has_erased_or_replaced(tmp_path:
         comm.rank or print(rolling.steps, run.statistics().steps_given_up)"""
     assert start(program, tmp_path, "always").stdout == "[1] 0\n"
     assert start(program, tmp_path, "off").stdout == "[1] 100\n"
+
+
+def test_a_first_array_that_it_has_updated_takes_a_new_start(tmp_path: Path) -> None:
+    program = SWAP + """
+    with sbx.exit_on_error(), open_run("out", compress=words[0]) as run:
+        if run.begin(**swapping(run, u)) == 0:
+            run.keep("sum", v, *where)
+        while run.step() or not run.audit():
+            if run.steps_done() == 50:
+                run.recall("sum", v, *where)
+                assert not v.any()
+                run.keep("sum", v + 1, *where)
+        run.finish()"""
+    for compress, code in ("always", 0), ("off", 75), ("off", 0):
+        start(program, tmp_path, compress, code=code)
 
 
 def test_the_output_sees_the_traces_of_its_own_step(tmp_path: Path) -> None:

@@ -1,0 +1,16 @@
+# Earlier runs that save nothing, and steps that a body picks
+
+A model that wrote programs from the manual found these. 0.5 fails them all. The rule is [what a result is made from](../what-a-result-is-made-from.md).
+
+| Script | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| `forward_run_with_no_folder_keeps_old_image` | 26.8 times the right image | Only runs with a store were listed | All are, by their inputs, last state and traces |
+| `scratch_forward_run_edited_keeps_old_image` | Up to 75% off | A problem's summary lacked the receivers, the output steps and the end | It has them |
+| `snapshot_at_an_old_pick_is_kept` | 2.4 times the right norm | A copy of the state passed for independent, though the body had picked its step | It does only as a frame under its own step, or at the run's end. An early end counts as a pick too |
+| `lossy_scratch_forward_run_blocks_the_resume` | 64 in every start on other ranks | New noise in the sources passed for another problem | The run starts over, as an inner run does for its outer run's noise |
+
+**Tests.** `test_scratch_runs.py`, `test_a_field_at_a_step_that_the_body_picks_follows_too`.
+
+**Cost.** A run with no store takes a sketch of its state at its audit and its end. A random self-test with no folder now needs `independent` on a later run with an image, as one with a folder does.
+
+**What is left.** With no store, a run's step is never probed. If it is lossy, an undeclared edit passes while it moves the results by less than twenty tolerances, or more if the field has faded. That slack is a choice, and was not measured.

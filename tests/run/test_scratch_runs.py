@@ -1,0 +1,67 @@
+"""Runs that are worked out again in each start, and those that use them."""
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.checkpoint.folders import start
+from tests.run.test_outlived_results import SWAP, given_up
+from tests.support.mpirun import needs_open_mpi
+
+pytestmark = needs_open_mpi
+
+# Takes its folder, and then what is edited.
+SCRATCH = """
+    del os.environ["SBX_STORE"]
+    with sbx.exit_on_error(), open_run(words[0] or None, 4, checkpoint_every_s=0) as run:
+        u[..., 1], own = 1, [] if comm.rank else [0]
+        run.protect_field("u", u, *where)
+        run.output_steps(every=1 + ("output" in words))
+        run.solve(**count(u) | dict(sources=lambda n: [1.0 + ("source" in words)]),
+                  traces=sbx.Traces(own, lambda: [u.flat[int("receiver" in words)] for _ in own]),
+                  after_step=lambda n: "end" in words and run.end_here())"""
+
+
+@pytest.mark.parametrize("folder, edit", [("", "source"), ("", "receiver"), ("first", "receiver"),
+                                          ("first", "output"), ("first", "end")])
+def test_a_result_follows_an_edit_to_a_run_that_saves_nothing(folder: str, edit: str,
+                                                              tmp_path: Path) -> None:
+    assert given_up(SCRATCH, tmp_path, folder) == 0
+    assert given_up(SCRATCH, tmp_path, folder, machines=3) == 0
+    assert given_up(SCRATCH, tmp_path, folder, edit, machines=3) == 2
+
+
+# Takes the first run's tolerance, and what reads its field in the second.
+LOSSY = SWAP + """
+    del os.environ["SBX_STORE"]
+    with sbx.exit_on_error(), open_run(None, compress="always", tolerance=float(words[0])) as run:
+        run.solve(**swapping(run, u))
+        assert run.statistics().error_estimate > 0
+    with sbx.exit_on_error(), open_run("second", 4, compress="off") as run:
+        run.protect_field("v", v, *where)
+        run.protect_image("image", image, *where)
+        advance = lambda s: np.add(v, s[0] * (u if "step" in words else 1), out=v)
+        run.solve(**count(v) | dict(advance=advance), after_step=lambda n: None)
+        comm.rank or print(run.statistics().steps_given_up)"""
+
+
+@pytest.mark.parametrize("reader, steps", [("body", 0), ("step", 4)])
+def test_other_noise_in_such_a_run_refuses_no_later_one(reader: str, steps: int,
+                                                        tmp_path: Path) -> None:
+    start(LOSSY, tmp_path, 1e-3, reader)
+    assert int(start(LOSSY, tmp_path, 2e-3, reader).stdout) == steps
+
+
+def test_a_reader_keeps_its_result_if_the_frames_come_out_the_same(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run("forward", 2) as forward:
+        forward.protect_field("u", u, *where)
+        frames = sbx.Series(forward, "frames", u.dtype, *where)
+        forward.solve(**count(u), after_step=lambda n: frames.append(n, int(words[0]) * u))
+        with open_run("backward", 2) as run:
+            run.protect_field("v", v, *where)
+            run.solve(**count(v), after_step=lambda n: run.keep("image", frames.read(n), *where))
+            comm.rank or print(run.statistics().steps_given_up)"""
+    for factor, steps in (1, 0), (1, 0), (2, 2):
+        assert int(start(program, tmp_path, factor).stdout) == steps
+        shutil.rmtree(tmp_path / "forward")

@@ -14,6 +14,9 @@ A model that tested the rule of [what a result is made from](../what-a-result-is
 | `erased_shot_is_started_over`, `corrected_shot_ends_the_others`, `lower_tolerance_ends_a_migration_for_good` | 64 | Nor could a reader of erased frames | Their run starts over first, or after one 75 |
 | None | 64 for a run of 0.5 after a saved scratch run | That passed for a run in another's place | It starts over, once |
 
+A model that wrote programs from the manual found `reader_of_an_extended_series_keeps_old_image`, with 2.1 times the right image. A run that was seen to be read was compared only by its pass.
+Its steps now count too. A reader that is extended with it goes on only if it has read the frames in rising order, as a pipeline does that erases them behind it.
+
 **Tests.** `test_grown_jobs.py`, and `test_a_run_follows_an_earlier_one_that_this_release_has_stepped`.
 
 **Cost.** Without `independent`, a survey with images repeats the shots after one that is added, and all but the first if it is extended. A loop on `end_step` copies its `Bytes` once, at the restore.

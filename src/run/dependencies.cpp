@@ -33,6 +33,7 @@ struct Process {
   /// These outlast their runs, which a garbage collector frees at another time on each rank.
   std::map<fs::path, Pass> passes;
   std::map<fs::path, std::uint64_t> digests;  ///< See `Input::results`.
+  std::map<fs::path, std::int64_t> ends;
   std::set<fs::path> with_results;
   std::map<fs::path, std::set<fs::path>> readers;  ///< And what each has read.
   std::int64_t restores = 0;
@@ -126,7 +127,8 @@ void Dependencies::note_pass(const Pass& pass) {
   }
   if (!pass_) open_ = ++process().restores;
   if (!folder_.empty()) pass_ = process().passes[folder_] = pass;
-  process().digests[folder_] = 0;
+  process().digests.erase(folder_);
+  process().ends.erase(folder_);
   for (Input& input : leeway_->inputs) {
     const fs::path folder = normal(folder_ / input.folder);
     process().read.insert(folder);
@@ -141,6 +143,11 @@ void Dependencies::note_pass(const Pass& pass) {
 void Dependencies::note_digest(std::uint64_t results) const {
   const std::scoped_lock lock(process().mutex);
   if (pass_) process().digests[folder_] = results;
+}
+
+void Dependencies::note_end(std::int64_t step) const {
+  const std::scoped_lock lock(process().mutex);
+  if (pass_) process().ends[folder_] = step;
 }
 
 void Dependencies::note_results(std::int64_t first_result) const {
@@ -172,7 +179,8 @@ void Dependencies::note_finish() {
 }
 
 // A folder is named from the reader's own, so that the job's folders may be moved together.
-void Dependencies::note_read(const std::string& array, std::int64_t step) const {
+void Dependencies::note_read(const std::string& array, std::optional<std::int64_t> frame,
+                             std::int64_t step) const {
   if (!pass_) return;
   const std::scoped_lock lock(process().mutex);
   bool has_reader = false;
@@ -194,12 +202,13 @@ void Dependencies::note_read(const std::string& array, std::int64_t step) const 
     if (!array.empty())
       reader->note_recall({name, array, step, true},
                           input != inputs.end() && input->pass == *pass_);
-    if (input == inputs.end()) {
-      inputs.push_back({name, *pass_, false, true, process().digests[folder_]});
-    } else if (!is_replaced(*input, *pass_)) {
-      *input = {name, *pass_, input->is_scratch || input->pass.run != pass_->run, true,
-                process().digests[folder_]};
-    }
+    if (input != inputs.end() && is_replaced(*input, *pass_)) continue;
+    Input& own = input != inputs.end() ? *input : inputs.emplace_back(Input{name, *pass_});
+    own.is_scratch |= own.pass.run != pass_->run;
+    own.pass = *pass_;
+    own.is_read_here = true;
+    own.results = process().digests[folder_];
+    if (frame) own.frames = {step, own.frames ? own.frames->first : *frame, *frame};
   }
   auto& early = process().read_early;
   if (has_reader || std::ranges::count(early, folder_) > 0) return;
@@ -333,6 +342,21 @@ bool Dependencies::lacks_input() const {
            !process().passes.contains(normal(folder_ / input.folder));
   };
   return comm_->any(std::ranges::any_of(leeway_->inputs, is_skipped));
+}
+
+std::string Dependencies::take_extended_input(bool reads_on) {
+  const std::scoped_lock lock(process().mutex);
+  std::string extended;
+  for (Input& input : leeway_->inputs) {
+    const fs::path folder = normal(folder_ / input.folder);
+    const std::int64_t end = process().ends[folder];
+    if (!input.frames || end <= input.frames->runs_step ||
+        process().passes.at(folder) != input.pass)
+      continue;
+    input.frames->runs_step = end;
+    if (!reads_on || input.frames->latest <= input.frames->first) extended = folder;
+  }
+  return extended;
 }
 
 bool Dependencies::is_foreign(const Input& input) const {

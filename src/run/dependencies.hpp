@@ -39,6 +39,8 @@ class Dependencies {
   void note_results(std::int64_t first_result) const;
   /// See `Input::results`.
   void note_digest(std::uint64_t results) const;
+  /// It has ended at that step, which is 0 if it grows window by window.
+  void note_end(std::int64_t step) const;
   /// Its store is from before 0.4, and names no inputs. So it may have read any run that is still
   /// open and has results, as that was at its first finish. Collective.
   void assume_open_runs();
@@ -46,7 +48,8 @@ class Dependencies {
   void note_finish();
   /// One of its results is being read. Every unfinished run on the same ranks and thread may use
   /// that. `array` is empty unless it is a kept one, and `step` is this run's.
-  void note_read(const std::string& array, std::int64_t step) const;
+  void note_read(const std::string& array, std::optional<std::int64_t> frame,
+                 std::int64_t step) const;
   /// The step that each of its kept arrays counts for, now and later.
   void note_arrays(std::shared_ptr<const std::map<std::string, std::int64_t>> steps) const;
 
@@ -69,6 +72,10 @@ class Dependencies {
   /// Whether this start has skipped a run that came before this one, and that its steps have read.
   /// Collective.
   [[nodiscard]] bool lacks_input() const;
+  /// The folder of a run whose frames the restored steps have read, and that has taken more steps
+  /// since. A run that `reads_on` needs no new pass if it reads them in rising order. From here on
+  /// the steps go with those runs as they are.
+  [[nodiscard]] std::string take_extended_input(bool reads_on);
   /// A refusal if another run seems to have taken the place of one whose results the restored
   /// steps have read, or nothing. That may be only this start's whim, so no steps are given up.
   [[nodiscard]] std::string why_displaced() const;

@@ -108,6 +108,14 @@ double EarlierRuns::unsaved_tolerance() {
   return highest;
 }
 
+bool EarlierRuns::is_unsaved(std::uint64_t origin) {
+  const std::scoped_lock lock(process().mutex);
+  return std::ranges::any_of(process().ended, [=](const EndedRun& one) {
+    const Pass& pass = one.run.details.value().pass;
+    return !one.saves && pass.run + static_cast<std::uint64_t>(pass.steps_given_up) == origin;
+  });
+}
+
 bool EarlierRuns::has_ended(std::uint64_t store) {
   const std::scoped_lock lock(process().mutex);
   return std::ranges::count(process().ended, store, &EndedRun::store) > 0;

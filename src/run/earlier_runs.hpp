@@ -62,6 +62,8 @@ class EarlierRuns {
   [[nodiscard]] static bool is_full();
   /// The highest of those that were lossy and save nothing, and so have other noise in each start.
   [[nodiscard]] static double unsaved_tolerance();
+  /// Whether the run of that `Handed::origin` saves nothing.
+  [[nodiscard]] static bool is_unsaved(std::uint64_t origin);
   [[nodiscard]] static bool has_ended(std::uint64_t store);
   /// Finds this start's, for the run of this `store` and pass. Collective.
   void find(const comm::Communicator& comm, std::uint64_t store, std::uint64_t pass_id);

@@ -173,6 +173,7 @@ void Run::Impl::note_end_for_later_runs(const run::Loss& loss) {
   ended.saves = saves();
   ended.has_lost_frames = stores_ && checkpointer_.kept()->has_discarded_parts() &&
                           (is_independent_ || has_taken_turns());
+  dependencies_.note_end(ended.grows_by_windows ? 0 : step_);
   if (stores_) dependencies_.note_digest(digest_of_results());
   earlier_runs_.note_end(std::move(ended));
 }

@@ -130,3 +130,24 @@ def test_a_field_at_a_step_that_the_body_picks_follows_too(act: str, tmp_path: P
         run.solve(**count(v), after_step=lambda n: n == total and ({act}, comm.rank or print(n)))"""
     for pick in 3, 5:
         assert start(program, tmp_path, "", pick).stdout == f"{pick}\n"
+
+
+@pytest.mark.parametrize("frame, steps, told", [("frames.steps[-1]", 2, "6.0 2"),
+                                                ("frames.steps[-n]", 3, "6.0 2"),
+                                                ("n", 3, "6.0 0")])
+def test_a_reader_follows_an_extended_series_unless_it_reads_on(
+        frame: str, steps: int, told: str, tmp_path: Path) -> None:
+    program = SHOTS + f"""
+    with sbx.exit_on_error(), open_run("forward", int(words[0])) as forward:
+        forward.protect_field("u", u, *where)
+        frames = sbx.Series(forward, "frames", u.dtype, *where)
+        forward.solve(**count(u), after_step=lambda n: frames.append(n, u))
+        with open_run("backward", int(words[1])) as run:
+            run.independent()
+            run.protect_field("v", v, *where)
+            run.protect_image("image", image, *where)
+            run.solve(**count(v),
+                      after_step=lambda n: np.add(image, frames.read({frame}), out=image))
+            comm.rank or print(image.flat[0], run.statistics().steps_given_up)"""
+    start(program, tmp_path, 2, 2)
+    assert start(program, tmp_path, 3, steps).stdout.strip() == told

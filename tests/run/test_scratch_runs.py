@@ -65,3 +65,28 @@ def test_a_reader_keeps_its_result_if_the_frames_come_out_the_same(tmp_path: Pat
     for factor, steps in (1, 0), (1, 0), (2, 2):
         assert int(start(program, tmp_path, factor).stdout) == steps
         shutil.rmtree(tmp_path / "forward")
+
+
+def test_a_shot_follows_the_stack_that_such_a_run_hands_on(tmp_path: Path) -> None:
+    program = SWAP + """
+    for w, weight, every_s in (u, int(words[0]), 0), (v, 1, 600):
+        with sbx.exit_on_error(), open_run(f"shot{every_s}", 1, checkpoint_every_s=every_s) as run:
+            run.protect_field("w", w, *where)
+            run.protect_image("image", image, *where)
+            run.solve(**count(w), after_step=lambda n: np.add(image, weight, out=image))
+    assert (image == int(words[0]) + 1).all()"""
+    for weight in 1, 4:
+        start(program, tmp_path, weight)
+
+
+def test_a_reader_that_saves_nothing_asks_once_for_the_frames_it_erased(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run("forward", 1) as forward:
+        forward.protect_field("u", u, *where)
+        frames = sbx.Series(forward, "frames", u.dtype, *where)
+        forward.solve(**count(u), after_step=lambda n: frames.append(n, u))
+        with open_run("backward", 1, checkpoint_every_s=0) as run:
+            run.protect_field("v", v, *where)
+            run.solve(**count(v), after_step=lambda n: (frames.read(n), frames.erase()))"""
+    for code in 0, 75, 0, 0:
+        start(program, tmp_path, code=code)

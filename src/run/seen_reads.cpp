@@ -1,0 +1,40 @@
+// The part of a run that holds its restored steps to what they were seen to take from runs that
+// have not been taken again. It holds for an independent run too.
+#include <fmt/format.h>
+
+#include "run/impl.hpp"
+#include "verify/handed_bytes.hpp"
+
+namespace sbx {
+
+// The body may have counted the frames from their end.
+auto Run::Impl::doubt_of_extended_input(const run::CheckRecord& stored) -> Doubt {
+  const run::Leeway& leeway = accounts_.totals().leeway;
+  const bool is_extended = is_given_more_steps(stored);
+  const std::string folder = comm_.first_of(dependencies_.take_extended_input(is_extended));
+  if (folder.empty() || !has_body_ || (bytes_.empty() && !leeway.has_derived_results)) return {};
+  const bool is_member = comm_.any(has_taken_turns() && !leeway.leads_turns);
+  if (is_extended && (is_member || leeway.grows_by_windows || outer_steps_given_up_)) return {};
+  return {fmt::format("it has read frames of {}, which has taken more steps since", folder),
+          !is_member};
+}
+
+// A saved run hands on the same sum in each start, whatever the ranks make of its bits.
+auto Run::Impl::doubt_of_handed_sums(const run::CheckRecord& stored) -> Doubt {
+  for (const run::Handed& now : checks_.record().handed) {
+    const run::Handed* then = run::find(stored.handed, now.name);
+    if (then == nullptr || then->is_reset || then->is_of_0_4 || then->origin != now.origin ||
+        then->ranks != now.ranks || then->digest == now.digest ||
+        !comm_.any(run::EarlierRuns::is_unsaved(now.origin)))
+      continue;
+    // Other noise may come in every start.
+    return {fmt::format("a run that saves nothing has left other values in {}. If that is only "
+                        "noise, let that run save",
+                        now.name),
+            comm_.all(!has_taken_turns()) &&
+                (resumed_.was_finished || accounts_.totals().steps_given_up == 0)};
+  }
+  return {};
+}
+
+}  // namespace sbx

@@ -71,3 +71,6 @@ sbx could only repeat or refuse every such run, and a finished run must give its
 
 An unfinished outer run now starts over too if it resumes an inner run that has become too lossy (`test_so_does_an_exact_one_that_meets_an_inner_run_which_is_too_lossy`).
 If the stop fell between two inner runs, the next is merely tighter than the last, as in an inversion that tightens by plan.
+
+With an inner run in every step, the outer noise does not repeat, so a changed input of the resumed inner run may be noise or an edit. One that the inner run of an earlier step had too, bit for bit, does not follow the outer field.
+Its change is now refused (`test_with_an_inner_run_in_every_step_an_edit_is_told_from_noise`). An edit to any other input, or on other boxes, still passes for noise. To tell those would take an exact outer run.

@@ -114,6 +114,25 @@ def test_a_later_inner_run_meets_the_same_field_so_an_edit_shows(tmp_path: Path)
     assert "starts over" not in folders.start(MISFITS, tmp_path, 0).stderr
 
 
+def test_with_an_inner_run_in_every_step_an_edit_is_told_from_noise(tmp_path: Path) -> None:
+    program = SWAP + """
+    model = np.full(u.shape, float(words[0]))
+    with sbx.exit_on_error(), open_run("outer", compress="always") as outer:
+        def body(n):
+            with open_run(f"inner{n}", 1) as inner:
+                v[...] = 0
+                inner.protect_field("v", v, *where)
+                inner.input("model", model)
+                inner.input("field", u)
+                inner.solve(**count(v) | dict(advance=lambda s: np.add(v, s[0] * model * u, out=v)))
+            if n == 6:
+                sys.exit()
+        outer.solve(**swapping(outer, u), after_step=body)"""
+    folders.start(program, tmp_path, 1)
+    assert "model" in folders.start(program, tmp_path, 2, code=64).stderr
+    assert "starts over" in folders.start(program, tmp_path, 1).stderr
+
+
 # Takes the route, the forward runs' compress, and the seed of each shot.
 STAGES = """
     del os.environ["SBX_STORE"]

@@ -6,8 +6,8 @@ Seed 7665 of the membership simulation found it.
 
 **Cause.** The leader's wait for an absent holder ended just as another member's patience with the round did.
 
-**Fix.** A proposal gets one timeout before its round is tried again.
+**Fix.** A round is not tried again during that wait, nor for one timeout after it. The first fix gave that time only to a proposal that had arrived, and seed 8921 failed with one in flight.
 
-**Test.** `membership_schedules/7665`.
+**Test.** `membership_schedules/7665` and `/8921`.
 
-**Cost, and what is left.** A late proposal that fails delays the next round by up to that timeout.
+**Cost, and what is left.** A vote that fails then delays the next round by up to that timeout.

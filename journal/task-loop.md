@@ -18,7 +18,7 @@ The loop has no checks of its own. A test holds it to the bits and the bytes sen
 
 ## What a second stack needs
 
-- `swapcontext` gives each stack its own floating-point modes and signal mask. `base::Fiber` carries both over, so that a switch acts as a call does.
+- `swapcontext` gives each stack its own floating-point modes and signal mask. `run::Fiber` carries both over, so that a switch acts as a call does.
   The first test also expected a mode that is set in an output task to last. It does not under `solve` either, and the manual now says so.
 - An exception is caught at the top of the second stack, and thrown again from `next`.
 - The sanitizers are told of each switch through weak symbols, so a sanitized client needs no sanitized sbx. The fiber's tests passed under the address and thread sanitizers, and its switch on emulated aarch64.

@@ -6,7 +6,7 @@ Script: `openmp_threads_trap_in_test_steps`, found by a model that tested 0.5 (c
 
 **Cause.** Each thread has its own traps, and sbx turned off only the caller's.
 
-**Fix.** If the caller traps, `base::NoTraps` handles SIGFPE during each test call. It masks the traps in the context of the thread that met one. At the call's end, a signal gives that thread its traps back, so real steps trap as before.
+**Fix.** If the caller traps, `run::NoTraps` handles SIGFPE during each test call. It masks the traps in the context of the thread that met one. At the call's end, a signal gives that thread its traps back, so real steps trap as before.
 A parallel region of sbx's own would reach only OpenMP's default team, and no other pool. It was not built.
 
 **Test.** `NoTraps.LetsOtherThreadsThroughAndGivesThemTheirTrapsBack`.

@@ -8,10 +8,10 @@
 #include <utility>
 
 #include "base/assert.hpp"
-#include "base/no_traps.hpp"
 #include "base/stopwatch.hpp"
 #include "exchange/choice/price.hpp"
 #include "pulse/pulse.hpp"
+#include "verify/no_traps.hpp"
 
 namespace sbx::run {
 namespace {
@@ -91,7 +91,7 @@ void Trial::add_probe(std::span<const double> sizes, double amplitude, std::uint
 // A test state may overflow where a real one never does, so nothing traps.
 template <class Call>
 auto Trial::call_solver(const Call& call) const {
-  const base::NoTraps arithmetic(subject_.arithmetic);
+  const NoTraps arithmetic(subject_.arithmetic);
   pulse::checking(name_of(subject_.progress->phase()), subject_.progress->test_steps());
   return call();
 }

@@ -1,5 +1,3 @@
 sbx_test(bytes_test SOURCES arithmetic_test.cpp bytes_test.cpp process_test.cpp LINK sbx_base)
 sbx_test(stages_test SOURCES stages_test.cpp LINK sbx_base)
 sbx_test(stage_log_test SOURCES stage_log_test.cpp LINK sbx_whole)
-sbx_test(fiber_test SOURCES fiber_test.cpp LINK sbx_base)
-sbx_test(no_traps_test SOURCES no_traps_test.cpp LINK sbx_base)

@@ -1,4 +1,4 @@
-#include "base/no_traps.hpp"
+#include "verify/no_traps.hpp"
 
 #include <gtest/gtest.h>
 
@@ -9,7 +9,7 @@
 #if defined(__x86_64__)
 #include <xmmintrin.h>
 
-namespace sbx::base {
+namespace sbx::run {
 namespace {
 
 TEST(NoTraps, LetsOtherThreadsThroughAndGivesThemTheirTrapsBack) {
@@ -47,5 +47,5 @@ TEST(NoTraps, LetsOtherThreadsThroughAndGivesThemTheirTrapsBack) {
 }
 
 }  // namespace
-}  // namespace sbx::base
+}  // namespace sbx::run
 #endif

@@ -1,4 +1,4 @@
-#include "base/no_traps.hpp"
+#include "verify/no_traps.hpp"
 
 #include <sys/syscall.h>
 #include <ucontext.h>
@@ -12,7 +12,7 @@
 #include <mutex>
 #include <thread>
 
-namespace sbx::base {
+namespace sbx::run {
 namespace {
 
 #if defined(__x86_64__)
@@ -110,4 +110,4 @@ NoTraps::~NoTraps() {
   if (client_traps_) give_traps_back();
 }
 
-}  // namespace sbx::base
+}  // namespace sbx::run

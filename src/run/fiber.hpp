@@ -9,7 +9,7 @@
 #include <functional>
 #include <memory>
 
-namespace sbx::base {
+namespace sbx::run {
 
 /// It runs on the thread that resumes it. Each switch acts as a call or a return does: the
 /// floating-point environment and the signal mask go along. Its stack follows `ulimit -s`.
@@ -48,4 +48,4 @@ class Fiber {
   bool has_ended_ = false;
 };
 
-}  // namespace sbx::base
+}  // namespace sbx::run

@@ -1,4 +1,4 @@
-#include "base/fiber.hpp"
+#include "run/fiber.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>
@@ -6,7 +6,7 @@
 #include <array>
 #include <stdexcept>
 
-namespace sbx::base {
+namespace sbx::run {
 namespace {
 
 TEST(Fiber, PassesTheRoundingBothWaysAndAnErrorBack) {
@@ -55,4 +55,4 @@ TEST(Fiber, MayResumeAnother) {
 }
 
 }  // namespace
-}  // namespace sbx::base
+}  // namespace sbx::run

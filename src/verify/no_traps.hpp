@@ -4,7 +4,7 @@
 
 #include "base/arithmetic.hpp"
 
-namespace sbx::base {
+namespace sbx::run {
 
 /// While it lives, this thread has the client's modes, and no thread has a floating-point trap.
 /// A solver's threads have modes of their own, so on x86-64 each that traps is let through, and
@@ -17,8 +17,8 @@ class NoTraps {
   ~NoTraps();
 
  private:
-  DefaultArithmetic ours_;
+  base::DefaultArithmetic ours_;
   bool client_traps_ = false;
 };
 
-}  // namespace sbx::base
+}  // namespace sbx::run

@@ -1,4 +1,4 @@
-#include "base/fiber.hpp"
+#include "run/fiber.hpp"
 
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -26,7 +26,7 @@ extern "C" {
 #pragma GCC visibility pop
 // NOLINTEND(bugprone-reserved-identifier,cert-dcl*,readability-identifier-naming)
 
-namespace sbx::base {
+namespace sbx::run {
 namespace {
 
 /// Twice a main thread's usual stack. Only the pages that are touched take memory.
@@ -121,4 +121,4 @@ void Fiber::arrive(Side& from, void* fake_stack) {
   std::fesetenv(&arithmetic_);
 }
 
-}  // namespace sbx::base
+}  // namespace sbx::run

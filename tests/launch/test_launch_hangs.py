@@ -35,7 +35,7 @@ def test_a_rank_may_compute_while_another_spins(tmp_path: Path) -> None:
 
 
 def test_ranks_may_take_turns_to_compute(tmp_path: Path) -> None:
-    on_four = ["4" if word == "2" else word for word in MPIRUN]
+    on_four = [{"2": "4", "self,tcp": "self,vader"}.get(word, word) for word in MPIRUN]
     result = supervise("", tmp_path, "before=1 do=turns", on_four)
     assert (result.returncode, len(starts(tmp_path))) == (0, 4)
 

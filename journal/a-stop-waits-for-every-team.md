@@ -58,7 +58,7 @@ These are the codes of MPICH 4.0.2's `mpirun` in four runs each, after it had pa
 | `MPI_Abort(70)` | 70, 70, 70, 70 |
 
 So with MPICH the meeting ends by an abort, and with any MPI the meeting's own thread aborts when the wait is over. Without `join_job` there is no moment at which all have stopped and MPI still works. Such a job needs `sbx supervise`, which takes the ranks' own codes.
-One more way was tried for 0.6, in that program: each rank left a child that held its output open for 0.4 s, so that the launcher would reap it first. Of 30 stops, 8 gave 0 without that and 1 with it. That is no fix, so it was not built.
+One more way was tried for 0.6, in that program: each rank left a child that held its output open for 0.4 s, so that the launcher would reap it first. Of 30 stops, 8 gave 0 without that and 1 with it. A child that also waits for the rank's death [lost none](bugs/mpich-drops-a-stops-code.md), and was built.
 
 ## Costs
 

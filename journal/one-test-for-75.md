@@ -16,7 +16,7 @@ A doubt falls if another machine finds the run archived as far, under a later st
 | The roster says | The machine |
 | --- | --- |
 | The archive may lack a save | Reads its own pieces there, against their checksums. That finds the damage which a drain has met and could not mend |
-| All was archived | Checks names, and its own pieces' sizes. At a stop it also [reads them all](bugs/stop-reads-one-gibibyte.md). An archive with no sign of the run has been moved away |
+| All was archived | Checks names, and its own pieces' sizes. At a stop it also [reads them all](bugs/stop-reads-one-gibibyte.md). An archive with no sign of the run is [made again](bugs/archive-lost-whole.md) |
 
 It writes in the name of the run's last start, so a later start fences it, and it deletes nothing. It needs the run's mark, in the folder or the archive, or else it would bring back what the user has removed.
 

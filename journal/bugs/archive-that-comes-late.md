@@ -12,4 +12,4 @@ To count every run with no archive as unarchived would fail all stops of a progr
 
 **Test.** `test_an_archive_that_comes_late_takes_the_skipped_shots` and `test_a_project_that_was_renamed_has_its_archives_mended`.
 
-**Cost.** A new call. Other surveys must make it, and a stop that comes before it does not know the archive.
+**Cost.** A new call. Other surveys must make it, and a stop that comes before it [has to wait](stop-before-an-archive-is-named.md).

@@ -1,10 +1,16 @@
-# `mpirun` waits for a rank whose disk has hung (open)
+# `mpirun` waits for a rank whose disk has hung
 
 A model found it while it [followed up a lead](../leads-on-saves.md). Script: `hung_archive_holds_mpirun`. The run finishes and says that its archive hangs, but `mpirun` does not exit until the disk wakes.
 
 **Cause.** The disk's thread sleeps in the kernel, where no signal reaches it. Its process cannot be reaped, and `mpirun` waits for that. sbx's launchers [look into `/proc`](hung_disk_at_the_end.md) instead.
 
-A model went through the ways out by reading, and built none. No result is lost.
+**Fix, in part.** After any pause, the archive's thread first has a helper process try a write that changes nothing. If the disk is frozen, the thread waits for that helper, and can be killed there. A disk that freezes in the middle of a copy still holds the process, as does a machine's own store. No result is lost.
+
+**Test.** `test_an_archive_that_freezes_between_saves_lets_mpirun_end`.
+
+**Cost.** One short process, and one failing `rmdir` on the archive's disk, for each burst of a rank's work there.
+
+A model went through the ways to a whole fix by reading, and built none.
 
 | Option | Why not |
 | --- | --- |

@@ -104,7 +104,6 @@ class Survey final : Observer {
     if (!owner || !shots_[shot].is_on_machines) return;
     const Path folder = archive_of(shot) / kCheckpointsFolder / folder_name(*owner);
     for (const std::string& name : disk.list(folder)) {
-      // An archive with no sign of its run has been moved away.
       if (name == kRosterName || !site_.chance(0.3)) continue;
       site_.note("harm to " + (folder / name).string());
       site_.chance(0.5) ? disk.damage(name) : disk.remove(folder / name);

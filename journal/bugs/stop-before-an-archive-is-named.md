@@ -1,0 +1,16 @@
+# A stop gave 75 before the job had named its new archive
+
+It had no script. A model found it by reading the code, and the test below reproduces it.
+
+**How it showed.** A run was saved with no archive, and the next job gave it one. That job was stopped before its first run. The launcher gave 75, and the archive was empty.
+
+**Cause.** The launcher's test went by the stored rosters, and only the program knows of the new archive.
+
+**Fix.** If a launcher's store has a run with no archive, that run is at stake until a run of this job has begun. The stop waits for that, and ranks that the signal has killed are started again. That is the mechanism for a checkpoint that is not archived yet. Under `sbx supervise`, a further signal after 60 s gives 70.
+To give 70 at once was not built: it would end the chain of every job that has no archive at all.
+
+**What is left.** Until the program has spoken, a job with a new archive is the same as one with none. So 75 still comes from a node that is stopped before any ranks have run, from a supervisor that knows no store with such a run, and from a run that opens before the one that gets the archive. `assign_archives` mends the last.
+
+**Test.** `test_an_early_stop_waits_to_hear_of_a_new_archive`, under both launchers.
+
+**Cost.** A resumed job with no archive that is stopped while it reads its model now finishes reading. A node reads its store's rosters as it starts.

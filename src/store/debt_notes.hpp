@@ -1,7 +1,8 @@
-// Under mpirun, a stop reads no store of a machine without ranks. So a run whose archive may be
-// behind leaves a note beside its folder. See journal/bugs/stop-misses-a-machine-with-no-ranks.md.
+// Under mpirun, a stop reads no store of a machine without ranks. It learns of their runs from
+// notes. See journal/bugs/stop-misses-a-machine-with-no-ranks.md.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "base/archive_findings.hpp"
@@ -14,31 +15,40 @@ struct DebtNote {
   std::string archive;
   std::vector<std::string> machines;
   bool has_ended = false;
+  bool was_archived = false;
   std::vector<std::uint64_t> job_stores;  ///< The `store_key` of each that its job had.
   static auto fields(auto& s) {
-    return std::tie(s.run, s.archive, s.machines, s.has_ended, s.job_stores);
+    return std::tie(s.run, s.archive, s.machines, s.has_ended, s.was_archived, s.job_stores);
   }
+};
+
+struct NotedRun {
+  std::string folder;
+  DebtNote note;
+  static auto fields(auto& s) { return std::tie(s.folder, s.note); }
 };
 
 struct RunPlaces {
   Path folder;
   Path archive;
+  bool is_survey = false;  ///< `assign_archives` has declared all the runs beside them.
   auto operator<=>(const RunPlaces&) const = default;
 };
 
 /// Tells a store on this host from all others.
 std::uint64_t store_key(const Path& store);
 
-/// These two do nothing if the disk fails.
+/// These three do nothing if the disk fails. A note beside a run's folder outlasts a killed job.
 void leave_note(const Path& folder, const DebtNote& note);
 void remove_note(const Path& folder);
+/// Adds to the store's list of the runs that its jobs had on other machines.
+void list_runs_elsewhere(const Path& store, const std::vector<NotedRun>& runs);
 
-/// The folders with a note that lie beside the `known` ones.
-std::vector<Path> noted_folders(FileSystem& files, const std::set<RunPlaces>& known);
+/// Whether these stores have such a list, or a note lies beside a `known` folder.
+bool has_notes(FileSystem& files, const std::set<RunPlaces>& known, const std::set<Path>& stores);
 
 /// The noted runs that their archives lack, and that have a machine besides those `present`. A run
-/// counts if its job had one of these `stores`, or if it has ended, and both its folder and its
-/// archive lie beside those of a `known` run.
+/// counts if its job had one of these `stores`, or if it has ended and is of a `known` survey.
 std::vector<base::RunFinding> debts_of_absent(FileSystem& files, const std::set<RunPlaces>& known,
                                               const std::set<Path>& stores,
                                               const std::set<std::string>& present);

@@ -340,35 +340,44 @@ def test_a_stop_archives_the_earlier_passes_result(tmp_path: Path, is_open: bool
     start(program, tmp_path, "always", "archive")
 
 
-ELSEWHERE = """
-    os.environ.update(SBX_MACHINE=f"n{comm.rank}", SBX_STORE=f"others/{comm.rank}")"""
-
-
-def test_a_stop_knows_of_a_result_on_machines_with_no_ranks(tmp_path: Path) -> None:
-    leave_unarchived(tmp_path)
-    said = start(ELSEWHERE + SHOTS, tmp_path, "mend", "last", code=70).stderr
-    assert "blocked is not archived" in said and "with no ranks, such as m0" in said
-    another_job = (ELSEWHERE + SHOTS).replace("others/", "third/").replace('"archives/"', '"a/b/"')
-    start(another_job.replace("open_run(shot", "open_run('trial'"), tmp_path, "last", code=75)
-    start("    sbx.tend_stores(comm)", tmp_path)
-    (tmp_path / "archives/blocked").rename(tmp_path / "tape")
-    start(ELSEWHERE + SHOTS, tmp_path, "last", code=75)
-
-
-@pytest.mark.parametrize("fault, code", [("none", 75), ("blocked", 70)])
-def test_and_of_a_team_that_was_cut_short_there(tmp_path: Path, fault: str, code: int) -> None:
-    team = """
+SECOND_TEAM = """
     sbx.join_job(comm, "independent")
     comm, is_idle = comm.Split(comm.rank // 2), comm.rank < 2
     u = np.zeros((6, 4, 4))
     where = (12, 4, 4), ((6 * comm.rank, 0, 0), u.shape)
     if is_idle:
         sys.exit()""" + COUNTER
-    start(team, tmp_path, "shot", 40, 11, "checkpoint_archive=archive", machines=4)
+ELSEWHERE = """
+    os.environ.update(SBX_MACHINE=f"n{comm.rank}", SBX_STORE=f"others/{comm.rank}")"""
+
+
+def test_a_stop_knows_of_a_result_on_machines_with_no_ranks(tmp_path: Path) -> None:
+    leave_unarchived(tmp_path)
+    start(ELSEWHERE + SHOTS, tmp_path, "mend", "last", code=75)
+    survey = ELSEWHERE + '\n    sbx.assign_archives(comm, ".", "archives")' + SHOTS
+    said = start(survey, tmp_path, "last", code=70).stderr
+    assert "blocked is not archived" in said and "with no ranks, such as m0" in said
+    start("    sbx.tend_stores(comm)", tmp_path)
+    start(survey, tmp_path, "last", code=75)
+
+
+@pytest.mark.parametrize("archive", ["", "checkpoint_archive=tape/shot"])
+def test_and_of_a_teams_result_whose_archive_is_new_or_purged(tmp_path: Path, archive: str) -> None:
+    start(SECOND_TEAM, tmp_path, "far/shot", 20, -1, *archive.split(), machines=4)
+    start(SHOTS, tmp_path, "last", code=75)
+    for piece in tmp_path.glob("tape/**/*-rank1.piece"):
+        piece.unlink()
+    assigns = "" if archive else '    sbx.assign_archives(comm, "far", "tape")'
+    assert "far/shot is not archived" in start(assigns + SHOTS, tmp_path, "last", code=70).stderr
+
+
+@pytest.mark.parametrize("fault, code", [("none", 75), ("blocked", 70)])
+def test_and_of_a_team_that_was_cut_short_there(tmp_path: Path, fault: str, code: int) -> None:
+    start(SECOND_TEAM, tmp_path, "shot", 40, 11, "checkpoint_archive=archive", machines=4)
     if fault == "blocked":
         shutil.rmtree(tmp_path / "archive")
         (tmp_path / "archive").touch()
-    start(team, tmp_path, "shot", 40, 21, "checkpoint_archive=archive", machines=4)
+    start(SECOND_TEAM, tmp_path, "shot", 40, 21, "checkpoint_archive=archive", machines=4)
     said = start(SHOTS, tmp_path, "last", code=code).stderr
     if code == 70:
         os.unlink(said.split("delete ")[1].split(")")[0])
@@ -408,3 +417,10 @@ def test_an_archive_that_is_lost_whole_is_made_again_unless_it_was_moved(tmp_pat
     start(SHOTS, tmp_path, "last", code=75)
     assert exported(tmp_path, "archives/lost", stores="archives/lost").min() == 20
     assert os.listdir(tmp_path / "archives/taped") == ["moved"]
+
+
+def test_a_stop_sends_open_mpi_4_no_notice_that_could_crash_it(tmp_path: Path) -> None:
+    result = start("    print(MPI.get_vendor())" + SHOTS, tmp_path, "last", code=75)
+    if "('Open MPI', (4," not in result.stdout:
+        pytest.skip("it is about Open MPI 4")
+    assert not re.search("MPI_ABORT was invoked|show_help", result.stderr)

@@ -5,7 +5,6 @@
 #include <deque>
 #include <mutex>
 
-#include "base/stopwatch.hpp"
 #include "pulse/pulse.hpp"
 #include "sbx/error.hpp"
 
@@ -20,15 +19,6 @@ void leave_signals_to_other_threads() {
   sigfillset(&set);
   for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS}) sigdelset(&set, fault);
   pthread_sigmask(SIG_BLOCK, &set, nullptr);
-}
-
-/// Jobs that follow each other sooner share one try of the disk.
-constexpr double kPause_s = 0.002;
-
-void await_thaw(const Path& folder) try {
-  await_writable(folder);
-} catch (const std::system_error&) {
-  return;  // The job will meet that error too.
 }
 
 }  // namespace
@@ -47,17 +37,15 @@ std::thread start_thread(std::function<void()> work) {
 }
 
 struct DiskThread::Shared {
-  void serve(const Path& may_freeze) {
+  void serve() {
     const auto files = posix_file_system();
     std::unique_lock lock(mutex);
-    for (bool is_first = true;; is_first = false) {
-      const base::Stopwatch idle;
+    while (true) {
       changed.wait(lock, [&] { return closing || !jobs.empty(); });
       if (closing) break;
       const auto job = std::move(jobs.front());
       jobs.pop_front();
       lock.unlock();
-      if (!may_freeze.empty() && !is_first && idle.seconds() > kPause_s) await_thaw(may_freeze);
       job(*files);
       lock.lock();
     }
@@ -72,9 +60,9 @@ struct DiskThread::Shared {
   bool closed = false;
 };
 
-DiskThread::DiskThread(const Path& may_freeze)
+DiskThread::DiskThread()
     : shared_(std::make_shared<Shared>()),
-      thread_(start_thread([shared = shared_, may_freeze] { shared->serve(may_freeze); })) {}
+      thread_(start_thread([shared = shared_] { shared->serve(); })) {}
 
 DiskThread::~DiskThread() {
   std::unique_lock lock(shared_->mutex);

@@ -15,8 +15,7 @@ std::thread start_thread(std::function<void()> work);
 /// Runs jobs on the real file system, in order. It never calls MPI.
 class DiskThread {
  public:
-  /// After a pause, it first tries the disk of `may_freeze`. See `await_writable`.
-  explicit DiskThread(const Path& may_freeze = {});
+  DiskThread();
   DiskThread(const DiskThread&) = delete;
   DiskThread& operator=(const DiskThread&) = delete;
   /// Drops the jobs that have not begun. A hung disk must not hang the program's exit, so the

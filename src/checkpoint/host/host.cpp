@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdio>
 
+#include "checkpoint/host/thaw_watch.hpp"
 #include "pulse/pulse.hpp"
 
 namespace sbx::checkpoint {
@@ -25,8 +26,12 @@ void Host::send(int rank, Buffer message, Traffic traffic) {
 
 void Host::submit(Place place, std::function<void(FileSystem&)> job) {
   auto& disk = disks_[static_cast<std::size_t>(place)];
-  if (!disk) disk.emplace(place == Place::archive ? archive_ : Path());
-  disk->submit(std::move(job));
+  if (!disk) disk.emplace();
+  if (place != Place::archive) return disk->submit(std::move(job));
+  if (!thaw_watch_) thaw_watch_ = std::make_shared<ThawWatch>(archive_);
+  disk->submit([watch = thaw_watch_, work = std::move(job)](FileSystem& files) {
+    watch->run([&] { work(files); });
+  });
 }
 
 void Host::say(const std::string& text) { std::fprintf(stderr, "sbx: %s\n", text.c_str()); }

@@ -10,6 +10,8 @@
 
 namespace sbx::checkpoint {
 
+class ThawWatch;
+
 /// The real world: MPI, disks, clocks, the terminal and the launcher.
 class Host final : public World {
  public:
@@ -32,6 +34,7 @@ class Host final : public World {
  private:
   Transport transport_;
   Path archive_;
+  std::shared_ptr<ThawWatch> thaw_watch_;
   PauseWatch pause_watch_;
   std::array<std::optional<DiskThread>, kPlaces> disks_;
   std::random_device entropy_;

@@ -6,9 +6,11 @@ A model found it while it [followed up a lead](../leads-on-saves.md). Script: `h
 
 **Fix, in part.** After any pause, the archive's thread first has a helper process try a write that changes nothing. If the disk is frozen, the thread waits for that helper, and can be killed there. A disk that freezes in the middle of a copy still holds the process, as does a machine's own store. No result is lost.
 
+The helper first had a copy of the program's open files, and so held an HDF5 file's lock for a moment (`archive_probe_holds_programs_file_lock`, by the model "outages"). It is now started by a thread that has no files. That needs Linux 5.9, and older kernels make no such try.
+
 **Test.** `test_an_archive_that_freezes_between_saves_lets_mpirun_end`.
 
-**Cost.** One short process, and one failing `rmdir` on the archive's disk, for each burst of a rank's work there.
+**Cost.** One more thread. One short process, and one failing `rmdir` on the archive's disk, for each burst of a rank's work there.
 
 A model went through the ways to a whole fix by reading, and built none.
 

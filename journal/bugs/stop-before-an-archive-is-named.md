@@ -6,11 +6,13 @@ It had no script. A model found it by reading the code, and the test below repro
 
 **Cause.** The launcher's test went by the stored rosters, and only the program knows of the new archive.
 
-**Fix.** If a launcher's store has a run with no archive, that run is at stake until a run of this job has begun. The stop waits for that, and ranks that the signal has killed are started again. That is the mechanism for a checkpoint that is not archived yet. Under `sbx supervise`, a further signal after 60 s gives 70.
+**Fix.** If a launcher's store has a run with no archive, that run is at stake until a run of this job has begun. The stop waits for that, and ranks that the signal has killed are started again. That is the mechanism for a checkpoint that is not archived yet.
 To give 70 at once was not built: it would end the chain of every job that has no archive at all.
 
-**What is left.** Until the program has spoken, a job with a new archive is the same as one with none. So 75 still comes from a node that is stopped before any ranks have run, from a supervisor that knows no store with such a run, and from a run that opens before the one that gets the archive. `assign_archives` mends the last.
+A model that tested this (outages) found two faults. With no limit, a job with no archive that only stacked its results could not be stopped (`stop_unheard_without_any_archive`), so the wait now ends after `SBX_STOP_PATIENCE_S`. And a supervisor on a new host saw no such run (`early_stop_75_misses_other_hosts_run`), so it now also waits if it has ranks on other hosts.
 
-**Test.** `test_an_early_stop_waits_to_hear_of_a_new_archive`, under both launchers.
+**What is left.** Until the program has spoken, a job with a new archive is the same as one with none. So 75 still comes from a node that is stopped before any ranks have run, from a job that opens no run within 60 s of the stop, from a supervisor that knows of no such run and of no other host, and from a run that opens before the one that gets the archive. `assign_archives` mends the last.
 
-**Cost.** A resumed job with no archive that is stopped while it reads its model now finishes reading. A node reads its store's rosters as it starts.
+**Test.** `test_an_early_stop_waits_to_hear_of_a_new_archive`, under both launchers, and `test_a_job_that_opens_no_run_still_stops`.
+
+**Cost.** A resumed job with no archive that is stopped while it reads its model takes up to 60 s longer to stop. So does any on several hosts under `sbx supervise`. A node reads its store's rosters as it starts.

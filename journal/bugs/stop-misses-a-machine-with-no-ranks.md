@@ -12,11 +12,14 @@ It had no script. A model found it by reading the code, and the tests below repr
 | --- | --- |
 | All | Not built. A job array's live neighbours are often a save ahead of their archives, and any trial with a mistyped archive would fail the stops around it |
 | Those of the same command line | Not built. A survey's command may name the shots to skip |
-| **Those of a job that had one of our stores, and those of ended runs whose archives lie beside ours** | Chosen |
+| Those of ended runs whose archives lie beside ours | Built first. One task of a job array then failed another's stop (`neighbours_debt_fails_a_sound_stop`) |
+| **Those of a job that had one of our stores, and those of ended runs that `assign_archives` declares** | Chosen |
 
-**What no rank can know.** A folder that is not shared shows no note. A killed run whose job had no store in common with this one leaves the same files as a live one.
-**Not tried.** A purge of an archive that was whole is not seen if all its machines are idle. That would need a list of all the shots.
+The model that found that (outages) also lost a team's shot in three more ways (`stop_75_misses_idle_machines_still`): its archive came late, or was purged, or its folder lay beside no known one.
+So as a job with teams ends, each of its stores now gets a list of the runs on the other machines. The same test reads it, and looks for the names of all pieces.
 
-**Test.** `test_a_stop_knows_of_a_result_on_machines_with_no_ranks` and `test_and_of_a_team_that_was_cut_short_there`.
+**What is left.** A folder that is not shared shows no mark. A run whose job had no store in common with this one leaves the same files as a job array's neighbour, so it needs `assign_archives`, and must have ended. A killed job writes no list, so those three ways remain for its shots. Rot is not seen, since only a piece's holders read it.
 
-**Cost.** If those machines are gone for good, a survey's stops give 70 until its user deletes the note, which the message names. A team's run writes one more small file, and `join_job` gathers the machines' names.
+**Test.** `test_a_stop_knows_of_a_result_on_machines_with_no_ranks`, `test_and_of_a_team_that_was_cut_short_there` and `test_and_of_a_teams_result_whose_archive_is_new_or_purged`.
+
+**Cost.** If those machines are gone for good, a survey's stops give 70 until its user deletes the note, which the message names. A team's run writes one more small file, and `join_job` gathers the machines' names and, at the end, their runs.

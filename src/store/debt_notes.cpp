@@ -171,8 +171,12 @@ std::vector<base::RunFinding> debts_of_absent(FileSystem& files, const std::set<
   }
   for (const Path& store : stores) {
     for (const auto& [folder, note] : read_list(files, store)) {
-      if (!debts.absent_machine(note).empty())
+      if (debts.absent_machine(note).empty()) continue;
+      if (note.was_archived || note.archive.empty()) {
         debts.test(folder, note, (store / kListName).string() + " on each machine");
+      } else if (files.status_of(note_of(folder))) {
+        debts.test(folder, note, note_of(folder));
+      }
     }
   }
   return std::move(debts.found);

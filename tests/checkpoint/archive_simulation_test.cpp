@@ -300,18 +300,22 @@ TEST(SlowArchive, IsNotWrittenBeforeALaunchersRestartHasRestored) {
 }
 
 TEST(Outage, ANewRunWaitsForAnArchiveThatMayHoldItsCheckpoint) {
-  Archive archive(1);
-  const SetId saved = newest_of(archive.schedule.run());
-  archive.wipe_machines();
-  archive.strike(Fault::dead);
-  archive.plan.saves = 0;
-  archive.plan.settings.holder_wait_s = 20;
-  Job& job = archive.schedule.launch();
-  archive.site.run_for(30);
-  archive.mend();
-  archive.schedule.await(job);
-  ASSERT_EQ(job.failure(), "");
-  EXPECT_EQ(newest_of(job), saved);
+  for (const bool has_out : {false, true}) {
+    Archive archive(1);
+    archive.plan.settings.has_out = has_out;
+    const SetId saved = newest_of(archive.schedule.run());
+    // The first machine then knows of a save that it cannot read.
+    for (int machine = has_out ? 1 : 0; machine < 3; ++machine) archive.schedule.wipe(machine);
+    archive.strike(Fault::dead);
+    archive.plan.saves = 0;
+    archive.plan.settings.holder_wait_s = 20;
+    Job& job = archive.schedule.launch();
+    archive.site.run_for(30);
+    archive.mend();
+    archive.schedule.await(job);
+    ASSERT_EQ(job.failure(), "");
+    EXPECT_EQ(newest_of(job), saved);
+  }
 }
 
 }  // namespace

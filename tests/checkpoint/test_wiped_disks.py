@@ -424,3 +424,16 @@ def test_a_stop_sends_open_mpi_4_no_notice_that_could_crash_it(tmp_path: Path) -
     if "('Open MPI', (4," not in result.stdout:
         pytest.skip("it is about Open MPI 4")
     assert not re.search("MPI_ABORT was invoked|show_help", result.stderr)
+
+
+def test_archiving_holds_none_of_the_programs_locks(tmp_path: Path) -> None:
+    start("""
+    import fcntl
+    def lock(step):
+        with open(f"log{comm.rank}", "a") as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            sum(range(10000))
+    with sbx.exit_on_error(), open_run("out", 3000, checkpoint_archive="archive",
+                                       checkpoint_every_steps=20, compress="lossless") as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u), after_step=lock)""", tmp_path)

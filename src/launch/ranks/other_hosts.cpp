@@ -24,6 +24,8 @@ void OtherHosts::count_own_ranks(const std::filesystem::path& folder) {
     for (const char* name : {"OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS"}) {
       if (size.empty()) size = process[name];
     }
+    const std::string here = process["OMPI_COMM_WORLD_LOCAL_SIZE"] + process["MPI_LOCALNRANKS"];
+    has_others_ |= here.empty() ? process["SLURM_STEP_NUM_NODES"] > "1" : here != size;
   }
   has_own_ranks_ |= !ranks.empty();
   has_every_rank_ |= size == std::to_string(ranks.size());

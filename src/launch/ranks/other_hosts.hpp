@@ -22,6 +22,7 @@ class OtherHosts {
   [[nodiscard]] bool need_test() const {
     return has_archive_there_ || (has_archive_here_ && !has_every_rank_);
   }
+  [[nodiscard]] bool have_ranks() const { return has_others_; }
   /// It would not with no rank here.
   [[nodiscard]] bool would_see_run() const { return has_own_ranks_ || !has_others_; }
   /// Whether a stop can wait for a Run to make the test.

@@ -11,4 +11,11 @@ The first 130 seeds of that search were taken again after the later fixes of 0.6
 
 Test: `Verdict.FindsAGrowingModeThatItsKickHasAllButMissed`, of whose 20 draws 0.5 misses two. Cost: up to half a run of test steps for such a twin. 31 more of the 201 became exact, and all of those do amplify errors.
 
+**A second attempt.** A model searched 2,000 more, with 3 to 4.5 e-folds, where a twin passes most often. 56 passed it, and one of those ended at 1.20 tolerances.
+The scatter of a small grid excuses several times the rise that a large grid's does. So a twin now goes on for `ln(1 + spread / 0.02)` further eighths, in which a mode that matters makes up for that.
+Of those 56, six now run exactly, and the worst of the others ends at 0.84. These are the seeds that showed the miss, and no fresh ones. See `test_a_twin_on_a_small_grid_goes_on_until_it_shows_the_mode`.
+It cost the four worst of them up to 160 more test steps, in runs of 250 to 400. A grid whose spread is under 0.013 pays nothing.
+
+That lowers the odds, and cannot end them. However many draws are added into one twin, its share of a mode is one Gaussian number, which can be near 0 where the run's own is not. Only the exact run itself would tell for sure.
+
 The ladder's miss of a faint push, in survey seeds 518 and 532, needed no change. [The sum of the steps](../summing-every-step.md) now makes both runs exact.

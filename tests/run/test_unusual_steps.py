@@ -41,6 +41,7 @@ KEPT = """
                 if n >= 200 and not ("once" in words and kept):
                     kept.append(0 * u)
                     plan.exchange(pattern, kept[-1])
+            fetch(200 * (compress == "off"))
             def step(n):
                 fetch(n * ("ahead" in words))
                 u[...] = shift(u, 1)

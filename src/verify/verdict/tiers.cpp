@@ -420,13 +420,18 @@ Outcome Tiers::twin() {
   const double step_noise = kTwinNoise / static_cast<double>(gap_ * (readings + 2 * eighth));
   Allotment noise(trial_->exchanger(), run_.costs);
   noise.allow(amplitude_ * std::sqrt(step_noise * progress.reference), Allotment::Shaped::no);
+  // On a small grid, scatter excuses a rise of several times `kTwinRise`. A mode that matters makes
+  // up for that in so many eighths.
+  const auto least_eighths =
+      2 + std::lround(8 / kLeastFolds * std::log1p(run_.findings->spread / kTwinRise));
   const auto is_decided = [&] {
     const auto past = progress.age - gap_ * readings;
     if (past < 2 * gap_ * eighth || past % (gap_ * eighth) != 0) return false;
     if (past >= kMostEighths * gap_ * eighth) return true;
     // A wobble gets no further chances to fail it. A mode that grows does not calm down again.
     if (!is_twin_calm(eighth)) return past == 2 * gap_ * eighth;
-    return !trial_->subject().comm->any(bends_upward(progress, eighth));
+    return !trial_->subject().comm->any(past < least_eighths * gap_ * eighth ||
+                                        bends_upward(progress, eighth));
   };
   while (!is_decided()) {
     if (!reach_reading()) return Outcome::paused;

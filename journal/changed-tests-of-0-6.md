@@ -47,3 +47,10 @@ Tests that only gained cases, and the CMake lists, lose nothing.
 | `test_snapshots_of_another_problem_are_set_aside` | It expects the gathers there too |
 | `test_a_run_outranks_a_shorter_trial_with_more_starts` | It expects `verify` to list the trial that was set aside |
 | `test_an_archive_whose_mark_is_ahead_is_sound` | It takes the archive's own mark, and not that of a run set aside |
+
+## Restored in the codec and the FFT
+
+| Test | Now |
+| --- | --- |
+| `Strips.RoundALoudField...` | It has the old fall and a louder one, and checks the step of the fall too. At 3300 it expects 0.9 of the noise to be spent, where 0.5 expected all: under the cap that is 0.88 |
+| `FftWithAFarRank.EndsEachLossyStep...` | The same 70 steps and limit, but with no cap. A real run has the cap, so its steps still wait for all ranks |

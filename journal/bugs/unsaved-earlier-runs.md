@@ -9,7 +9,7 @@ A model that wrote programs from the manual found these. 0.5 fails them all. The
 | `snapshot_at_an_old_pick_is_kept` | 2.4 times the right norm | A copy of the state passed for independent, though the body had picked its step | It does only as a frame under its own step, or at the run's end. An early end counts as a pick too |
 | `changed_stack_of_an_unsaved_shot_passes` | The next shot loaded the old stack | The same origin stood for the same sum | It does only if that run saves. Otherwise the shot starts over |
 | `unsaved_reader_erases_its_way_on` | 64 in every start after a kill | Only a reader in its second pass asked for erased frames | So does one that saves nothing, with one 75 for each shot |
-| `lossy_scratch_forward_run_blocks_the_resume` | 64 in every start on other ranks | New noise in the sources passed for another problem | The run starts over, as an inner run does for its outer run's noise |
+| `lossy_scratch_forward_run_blocks_the_resume` | 64 in every start on other ranks | New noise in the sources passed for another problem | The run starts over if that one has ended with other bits, and the change is under ten tolerances. At first any change did, which `Identity.RefusesAnotherProblemsStore` caught |
 
 **Tests.** `test_scratch_runs.py`, `test_a_field_at_a_step_that_the_body_picks_follows_too`.
 

@@ -98,14 +98,13 @@ EarlierRuns::EarlierRuns(Leeway& leeway) : leeway_(&leeway), number_(++process()
 
 bool EarlierRuns::is_full() { return process().runs_with_no_store >= kMostRunsWithNoStore; }
 
-double EarlierRuns::unsaved_tolerance() {
+auto EarlierRuns::unsaved_noise() -> Noise {
   const std::scoped_lock lock(process().mutex);
-  double highest = 0;
+  Noise all;
   for (const EndedRun& one : process().ended) {
-    if (!one.saves && one.run.details.value().loss.error > 0)
-      highest = std::max(highest, one.allowed.error);
+    if (one.noise != 0) all = {std::max(all.tolerance, one.allowed.error), all.digest + one.noise};
   }
-  return highest;
+  return all;
 }
 
 bool EarlierRuns::is_unsaved(std::uint64_t origin) {

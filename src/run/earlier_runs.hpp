@@ -27,6 +27,7 @@ struct EndedRun {
   bool has_lost_frames = false;  ///< They are erased, and it does not make them again by itself.
   /// It comes after the run that asks, which is only being opened again.
   bool is_later = false;
+  std::uint64_t noise = 0;  ///< A digest of this rank's last state, if it is lossy and unsaved.
   /// These two hold within its process. It numbers the runs as they are made.
   std::int64_t number = 0;
   std::thread::id thread = std::this_thread::get_id();
@@ -60,8 +61,12 @@ class EarlierRuns {
 
   /// Whether the process takes no more runs that have no store.
   [[nodiscard]] static bool is_full();
-  /// The highest of those that were lossy and save nothing, and so have other noise in each start.
-  [[nodiscard]] static double unsaved_tolerance();
+  struct Noise {
+    double tolerance = 0;  ///< The highest.
+    std::uint64_t digest = 0;
+  };
+  /// Of those that were lossy and save nothing, and so may have other noise in each start.
+  [[nodiscard]] static Noise unsaved_noise();
   /// Whether the run of that `Handed::origin` saves nothing.
   [[nodiscard]] static bool is_unsaved(std::uint64_t origin);
   [[nodiscard]] static bool has_ended(std::uint64_t store);

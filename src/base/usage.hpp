@@ -1,8 +1,6 @@
 // Whether a process works, as far as the kernel's counters tell. See journal/stuck-starts.md.
 #pragma once
 
-#include <sys/types.h>
-
 #include <cstdint>
 
 namespace sbx::base {
@@ -24,8 +22,5 @@ struct Usage {
   }
   bool operator==(const Usage&) const = default;
 };
-
-/// Since it began. All zeros for a process that is gone.
-Usage usage_of(pid_t pid);
 
 }  // namespace sbx::base

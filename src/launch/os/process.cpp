@@ -133,6 +133,19 @@ ProcessStat stat_of(pid_t pid) {
   return {static_cast<pid_t>(field[4]), field[3] == 'R', field[3] == 'Z'};
 }
 
+base::Usage usage_of(pid_t pid) {
+  constexpr std::int64_t kPageBytes = 4096;
+  const auto field = base::process_stat(pid);
+  base::Usage usage{(field[10] + field[12]) * kPageBytes, field[14], field[15]};
+  std::ifstream io(fmt::format("/proc/{}/io", pid));
+  std::string name;
+  // Calls that move nothing, `syscr` and `syscw`, are how some programs poll.
+  for (std::int64_t count = 0; io >> name >> count;) {
+    if (!name.starts_with("sysc")) usage.transfers += count;
+  }
+  return usage;
+}
+
 Environment environment_of(pid_t pid) {
   std::ifstream file(fmt::format("/proc/{}/environ", pid));
   Environment all;

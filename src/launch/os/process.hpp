@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/usage.hpp"
 #include "launch/membership/settings.hpp"
 #include "launch/os/files.hpp"
 
@@ -40,6 +41,8 @@ struct ProcessStat {
   bool is_zombie = false;
 };
 ProcessStat stat_of(pid_t pid);
+/// Since it began.
+base::Usage usage_of(pid_t pid);
 std::vector<pid_t> all_processes();
 /// What the process was started with.
 Environment environment_of(pid_t pid);

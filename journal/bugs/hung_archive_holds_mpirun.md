@@ -4,7 +4,7 @@ A model found it while it [followed up a lead](../leads-on-saves.md). Script: `h
 
 **Cause.** The disk's thread sleeps in the kernel, where no signal reaches it. Its process cannot be reaped, and `mpirun` waits for that. sbx's launchers [look into `/proc`](hung_disk_at_the_end.md) instead.
 
-**Fix, in part.** After any pause, the archive's thread first has a helper process try a write that changes nothing. If the disk is frozen, the thread waits for that helper, and can be killed there. A disk that freezes in the middle of a copy still holds the process, as does a machine's own store. No result is lost.
+**Fix, in part.** After any pause, the archive's thread first has a helper process try a write that changes nothing. If the disk is frozen, the thread waits for that helper, and can be killed there. A disk that freezes in the middle of a copy still holds the process (`freeze_during_a_copy_holds_mpirun`), as does a machine's own store. No result is lost.
 
 The helper first had a copy of the program's open files, and so held an HDF5 file's lock for a moment (`archive_probe_holds_programs_file_lock`, by the model "outages"). It is now started by a thread that has no files. That needs Linux 5.9, and older kernels make no such try.
 

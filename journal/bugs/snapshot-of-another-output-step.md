@@ -8,8 +8,9 @@ Script: `other_output_steps_keep_old_snapshot`, found by a model that wrote prog
 
 **Fix.** Once an output has kept an array, the record has the last output's step. If the new list ends at another step that is done, the run starts over, or is refused if it is unfinished.
 To compare the whole list would cost all steps for a new cadence, though the next output replaces the array.
+At first the list was read past an early end, as a model that tested this found (`early_end_keeps_old_snapshot`).
 
-**Test.** `test_a_kept_snapshot_follows_the_last_output`.
+**Test.** `test_a_kept_snapshot_follows_the_last_output`, `test_so_does_that_of_a_run_which_has_ended_early`.
 
 **Cost.** One number in the record.
 

@@ -82,20 +82,58 @@ def test_a_kept_snapshot_follows_the_last_output(tmp_path: Path) -> None:
             assert np.all(v == at) and run.statistics().steps_given_up == given_up""", tmp_path)
 
 
-def test_a_later_shots_sum_resumes_on_other_ranks_after_the_same_shots(tmp_path: Path) -> None:
-    program = """
-    def start(shot):
-        u[...], total = 0, np.array([len(u) + comm.rank - (comm.size - 1) / 2])
-        with open_run(shot, 9, compress="lossless") as run:
-            run.independent()
+def test_so_does_that_of_a_run_which_has_ended_early(tmp_path: Path) -> None:
+    check("""
+    for every in 4, 5:
+        u[...] = 0
+        with open_run("run", 20, compress="lossless") as run:
             run.protect_field("u", u, *where)
-            run.protect_bytes("total", total.tobytes, lambda s: np.copyto(total, np.frombuffer(s)),
-                              per_rank="sum")
-            run.solve(**count(u), after_step=lambda n: np.add(total, len(u), out=total))
-        assert comm.allreduce(total[0]) == 120
-    start("a")
-    if comm.size == 3: assert "does not vouch" in refusal(start, "c")
-    start("b")
-    start("c")"""
+            run.output_steps(every)
+            run.begin(**count(u), after_step=lambda n: run.keep("snapshot", u, *where))
+            while run.steps_done() < 6: run.step()
+            run.end_here()
+            run.finish()
+            run.recall("snapshot", v, *where)
+            assert np.all(v == every)""", tmp_path)
+
+
+def test_a_combined_peak_need_not_change_as_one_share_did(tmp_path: Path) -> None:
+    program = """
+    peak = np.zeros(1)
+    with contextlib.suppress(Killed), open_run("run", 9, checkpoint_every_steps=1000) as run:
+        run.protect_field("u", u, *where)
+        run.protect_bytes("peak", peak.tobytes, lambda s: np.fmax(peak, np.frombuffer(s), out=peak),
+                          clear=lambda: peak.fill(0), per_rank="share")
+        first = run.restore()
+        assert first == (0 if comm.size == 4 else 4)
+        for n in range(first, 9):
+            if n == 5 and first == 0: raise Killed
+            u += 1
+            peak[0] = max(peak[0], 99 if n == 0 and comm.rank < 3 else n)
+            if n in (3, 4): run.save_next()
+            run.end_step()
+        run.finish()
+        assert peak[0] == 99"""
+    for machines in 4, 3:
+        check(program, tmp_path, machines=machines)
+
+
+def test_nor_must_other_ranks_draw_the_same_forcing(tmp_path: Path) -> None:
+    program = """
+    seed = np.array([comm.rank + 1.0])
+    with contextlib.suppress(Killed), open_run("run", 9, checkpoint_every_steps=1000) as run:
+        run.protect_field("u", u, *where)
+        run.protect_field("forcing", v, *where)
+        run.protect_bytes("seed", seed.tobytes, lambda s: np.copyto(seed, np.frombuffer(s)),
+                          per_rank="own")
+        first = run.restore()
+        assert first == (0 if comm.size == 2 else 4)
+        for n in range(first, 9):
+            if n == 5 and first == 0: raise Killed
+            if n % 4 == 0: v[...] = seed[0] = 75 * seed[0] % 65537
+            u += v
+            if n in (3, 4): run.save_next()
+            run.end_step()
+        run.finish()"""
     for machines in 2, 3:
         check(program, tmp_path, machines=machines)

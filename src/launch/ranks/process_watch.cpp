@@ -66,7 +66,7 @@ bool ProcessWatch::scan(const std::vector<int>& arriving) {
     if (std::ranges::count(arriving, pid) > 0 || !has_variable(pid, variable_)) continue;
     Process& process = processes_[pid] = before[pid];
     process.stat = stat_of(pid);
-    const base::Usage usage = base::usage_of(pid);
+    const base::Usage usage = usage_of(pid);
     const base::Usage added = usage - process.last;
     process.awaits_launcher = added == base::Usage{} && awaits_launcher(pid);
     if (!process.update(usage)) continue;

@@ -137,3 +137,20 @@ def test_nor_must_other_ranks_draw_the_same_forcing(tmp_path: Path) -> None:
         run.finish()"""
     for machines in 2, 3:
         check(program, tmp_path, machines=machines)
+
+
+def test_no_fingerprint_vouches_for_a_share_that_began_with_a_dropped_shot(tmp_path: Path) -> None:
+    program = """
+    def start(shot, first=0.0):
+        u[...], total = 0, np.array([first])
+        with open_run(shot, 9, compress="lossless") as run:
+            run.independent()
+            run.protect_field("u", u, *where)
+            run.protect_bytes("total", total.tobytes, lambda s: np.copyto(total, np.frombuffer(s)),
+                              per_rank="sum")
+            run.solve(**count(u), after_step=lambda n: np.add(total, comm.rank + 1, out=total))
+        return total[0]
+    why = refusal(start, "last", sum(map(start, "abc" if comm.size == 2 else "bc")))
+    assert ("no refusal" if comm.size == 2 else "does not vouch") in why"""
+    for machines in 2, 3:
+        check(program, tmp_path, machines=machines)

@@ -208,7 +208,9 @@ void Dependencies::note_read(const std::string& array, std::optional<std::int64_
     own.pass = *pass_;
     own.is_read_here = true;
     own.results = process().digests[folder_];
-    if (frame) own.frames = {step, own.frames ? own.frames->first : *frame, *frame};
+    if (!frame) continue;
+    const FramesRead old = own.frames.value_or(FramesRead{step, *frame, *frame});
+    own.frames = {step, *frame < old.latest ? INT64_MAX : old.first, *frame};
   }
   auto& early = process().read_early;
   if (has_reader || std::ranges::count(early, folder_) > 0) return;

@@ -191,6 +191,13 @@ auto EarlierRuns::first_change(const Spared& spared) const -> std::optional<Chan
   for (const EndedRun* now : runs.added) {
     // A pass of an older release got its list later, in a start that may have skipped runs.
     const bool is_new = leeway_->pass_id != 0 || now->has_steps_since_0_5;
+    // Each rank may solve the same problem for itself.
+    const auto is_its_twin = [&](const auto& pair) {
+      return is_same_problem(*pair.first, now->run);
+    };
+    if (!now->saves && leeway_->job_ranks != comm::job_size() &&
+        std::ranges::any_of(runs.pairs, is_its_twin))
+      continue;
     if (counts(*now) && is_new && !now->may_be_beside && !spared.added_runs)
       return Change{now->folder, Change::Kind::added_run};
   }

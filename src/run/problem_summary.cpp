@@ -11,13 +11,15 @@ namespace {
 constexpr double kLastDigits = 1e-4;
 /// The bounds hold in other norms than these sums take.
 constexpr double kErrorsOfSlack = 10;
+/// Of the loudest array. Another may be a residual, which is all round-off.
+constexpr double kFloorShare = 0.1;
 
 using Sums = decltype(ProblemSummary::sums);
 
 /// A row counts by its direction and the logarithm of its norm, so all changes are relative.
-void add_rows(const Sketch& sketch, Sums& sums) {
+void add_rows(const Sketch& sketch, Sums& sums, double floor = 0) {
   for (std::size_t row = 0; row < sketch.arrays(); ++row) {
-    const double norm = sketch.norm(row);
+    const double norm = sketch.norm(row) + floor;
     if (!std::isnormal(norm)) continue;
     sums[row % sums.size()] += std::log(norm);
     for (std::size_t place = row; const double sum : sketch.sums(row))
@@ -47,6 +49,15 @@ Sketch sketch_of_traces(const std::vector<double>& squares) {
 
 }  // namespace
 
+void add_samples(std::int64_t step, std::span<const std::int64_t> receivers,
+                 std::span<const double> samples, std::vector<double>& sums) {
+  if (step == 1 || sums.empty()) sums.assign(Sketch::kSums, 0);
+  const auto n = static_cast<std::uint64_t>(step);
+  for (std::size_t i = 0; i < receivers.size(); ++i)
+    sums[n % sums.size()] +=
+        weight_of(scramble(scramble(n) + static_cast<std::uint64_t>(receivers[i]))) * samples[i];
+}
+
 ProblemSummary summary_of(const Identity& identity, const Yield& yield, State& state) {
   ProblemSummary summary{.digest = yield.digest + yield.trace_squares.size(),
                          .boxes = yield.provenance.boxes};
@@ -60,11 +71,16 @@ ProblemSummary summary_of(const Identity& identity, const Yield& yield, State& s
     return summary;
   }
   const auto add = [&](const Sketch& sketch, double error) {
-    add_rows(sketch, summary.sums);
+    double loudest = 0;
+    for (std::size_t row = 0; row < sketch.arrays(); ++row) {
+      if (std::isnormal(sketch.norm(row))) loudest = std::max(loudest, sketch.norm(row));
+    }
+    add_rows(sketch, summary.sums, kFloorShare * loudest);
     add_roughly(sketch, error, summary);
   };
   add(state.sketch(), yield.state_error);
   if (!yield.trace_squares.empty()) add(sketch_of_traces(yield.trace_squares), yield.trace_error);
+  if (!yield.trace_sums.empty()) add(Sketch(yield.trace_sums), yield.trace_error);
   return summary;
 }
 

@@ -80,6 +80,8 @@ run::ProblemSummary Run::Impl::summarise_problem(const run::Loss& loss) {
   if (!checks_.record().identity.outline)
     yield.provenance = run::provenance_of_inputs(comm_, state_.layout(), inputs_.digests());
   if (recorder_ != nullptr) yield.trace_squares = recorder_->squares();
+  yield.trace_sums = trace_sums_;
+  if (!trace_sums_.empty()) comm_.start_all_reduce(std::span(yield.trace_sums), MPI_SUM).wait();
   // The error is a share of the field at its peak.
   const double fading = std::sqrt(ledger().peak_energy() / ledger().energy());
   yield.trace_error = is_unbounded() ? 1 : loss.error > 0 ? options_.tolerance : 0;
@@ -237,12 +239,13 @@ auto Run::Impl::compare_earlier_runs(const std::optional<run::CheckRecord>& stor
   const bool lacks_input = dependencies_.lacks_input();
   const bool is_extended = is_given_more_steps(*stored);
   // Such a program has only the next window's input at hand.
-  const bool takes_window =
-      is_extended && (leeway.grows_by_windows || outer_steps_given_up_ || !leeway.recalls.empty());
-  const bool bears_growth = comm_.any(is_tied || lacks_input || takes_window);
-  const auto change = earlier_runs_.first_change({.further_steps = is_extended && bears_growth,
-                                                  .further_windows = is_extended,
-                                                  .added_runs = bears_growth});
+  const bool is_in_windows = is_extended && (leeway.grows_by_windows || outer_steps_given_up_);
+  const bool takes_window = is_in_windows || (is_extended && !leeway.recalls.empty());
+  const bool bears_growth = comm_.any(is_tied || lacks_input || is_in_windows);
+  const auto change = earlier_runs_.first_change(
+      {.further_steps = comm_.any(takes_window) || (is_extended && bears_growth),
+       .further_windows = is_extended,
+       .added_runs = bears_growth});
   if (!change) return {};
   using enum run::EarlierRuns::Change::Kind;
   // Independent teams deal their shots anew when the job has other ranks.

@@ -132,9 +132,9 @@ def test_a_field_at_a_step_that_the_body_picks_follows_too(act: str, tmp_path: P
         assert start(program, tmp_path, "", pick).stdout == f"{pick}\n"
 
 
-@pytest.mark.parametrize("frame, steps, told", [("frames.steps[-1]", 2, "6.0 2"),
-                                                ("frames.steps[-n]", 3, "6.0 2"),
-                                                ("n", 3, "6.0 0")])
+@pytest.mark.parametrize("frame, steps, told", [
+    ("frames.read(frames.steps[-1])", 2, "6.0 2"), ("frames.read(frames.steps[-n])", 3, "6.0 2"),
+    ("frames.read(1) * frames.read(frames.steps[-1])", 3, "9.0 2"), ("frames.read(n)", 3, "6.0 0")])
 def test_a_reader_follows_an_extended_series_unless_it_reads_on(
         frame: str, steps: int, told: str, tmp_path: Path) -> None:
     program = SHOTS + f"""
@@ -147,7 +147,17 @@ def test_a_reader_follows_an_extended_series_unless_it_reads_on(
             run.protect_field("v", v, *where)
             run.protect_image("image", image, *where)
             run.solve(**count(v),
-                      after_step=lambda n: np.add(image, frames.read({frame}), out=image))
+                      after_step=lambda n: np.add(image, {frame}, out=image))
             comm.rank or print(image.flat[0], run.statistics().steps_given_up)"""
     start(program, tmp_path, 2, 2)
     assert start(program, tmp_path, 3, steps).stdout.strip() == told
+
+
+def test_a_recall_does_not_hide_an_added_shot_from_an_extended_stack(tmp_path: Path) -> None:
+    program = """
+    mask = open_run("mask", 1)
+    mask.protect_field("w", w := u.copy(), *where)
+    mask.solve(**count(w), after_step=lambda n: mask.keep("mask", w, *where))""" + STACK.replace(
+        "LOOP", 'run.solve(**count(v), after_step=lambda n: mask.recall("mask", w, *where))')
+    start(program, tmp_path, 2, 1)
+    assert "shot1" in start(program, tmp_path, 3, 1, 2, code=64).stderr

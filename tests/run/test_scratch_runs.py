@@ -90,3 +90,24 @@ def test_a_reader_that_saves_nothing_asks_once_for_the_frames_it_erased(tmp_path
             run.solve(**count(v), after_step=lambda n: (frames.read(n), frames.erase()))"""
     for code in 0, 75, 0, 0:
         start(program, tmp_path, code=code)
+
+
+def test_each_rank_s_own_run_and_its_round_off_are_no_change(tmp_path: Path) -> None:
+    program = """
+    del os.environ["SBX_STORE"]
+    w, residual = np.zeros((4, 4, 4)), np.full((4, 4, 4), 1e-16 * comm.size)
+    with sbx.exit_on_error(), sbx.Run(MPI.COMM_SELF, steps=2, progress=False) as run:
+        for name, array in ("w", w), ("residual", residual):
+            run.protect_field(name, array, w.shape, ((0, 0, 0), w.shape))
+        run.solve(**count(w))"""
+    assert [given_up(program, tmp_path, machines=machines) for machines in (2, 3)] == [0, 0]
+
+
+def test_a_source_s_sign_shows_in_the_traces_of_a_field_that_has_faded(tmp_path: Path) -> None:
+    program = """
+    del os.environ["SBX_STORE"]
+    with sbx.exit_on_error(), open_run(None, 2) as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u) | dict(sources=lambda n: [float(words[n])]),
+                  traces=sbx.Traces([comm.rank], lambda: [u.flat[0]]))"""
+    assert [given_up(program, tmp_path, sign, -sign) for sign in (1, 1, -1)] == [0, 0, 2]

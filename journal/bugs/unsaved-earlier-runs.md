@@ -11,12 +11,15 @@ A model that wrote programs from the manual found these. 0.5 fails them all. The
 | `unsaved_reader_erases_its_way_on` | 64 in every start after a kill | Only a reader in its second pass asked for erased frames | So does one that saves nothing, with one 75 for each shot |
 | `lossy_scratch_forward_run_blocks_the_resume` | 64 in every start on other ranks | New noise in the sources passed for another problem | The run starts over if that one has ended with other bits, and the change is under ten tolerances. At first any change did, which `Identity.RefusesAnotherProblemsStore` caught |
 
-A model that tested these fixes found more. The first two came with them.
+A model that tested these fixes found more. The first four came with them.
 
 | Script | Cause | Fix |
 | --- | --- | --- |
 | `runs_of_each_rank_lose_the_steps` | A new rank's copy of a run counted as added | Not on other ranks, if that problem is listed |
 | `converged_setup_run_refuses_other_ranks` | An array of round-off was compared by its own size | Each counts as at least a tenth of the loudest |
+| `last_digits_with_no_folder_refused` | Inputs were compared bit for bit | An exact run goes by its results. A lossy one is still compared so |
+| `end_step_reader_loses_its_image` | A forward run started over for its reader, which as a loop on `end_step` was then refused | It follows |
+| `picked_step_misses_grown_series` | A picked step did not count for an extended series | It does |
 | `flipped_source_with_no_folder` | The traces counted only by their squares | They have signed sums too |
 | `backward_reader_passes_for_rising` | Only the first and the latest read were compared | Any read that goes back counts |
 | `added_shot_missed_after_a_recall` | A recall made an extension bear an added run | It is refused |

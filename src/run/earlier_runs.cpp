@@ -115,6 +115,11 @@ bool EarlierRuns::is_unsaved(std::uint64_t origin) {
   });
 }
 
+bool EarlierRuns::has_any_followed_a_change() {
+  const std::scoped_lock lock(process().mutex);
+  return std::ranges::any_of(process().ended, &EndedRun::follows_a_change);
+}
+
 bool EarlierRuns::has_ended(std::uint64_t store) {
   const std::scoped_lock lock(process().mutex);
   return std::ranges::count(process().ended, store, &EndedRun::store) > 0;

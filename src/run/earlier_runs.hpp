@@ -28,6 +28,7 @@ struct EndedRun {
   /// It comes after the run that asks, which is only being opened again.
   bool is_later = false;
   std::uint64_t noise = 0;  ///< A digest of this rank's last state, if it is lossy and unsaved.
+  bool follows_a_change = false;  ///< See `Leeway`.
   /// These two hold within its process. It numbers the runs as they are made.
   std::int64_t number = 0;
   std::thread::id thread = std::this_thread::get_id();
@@ -69,6 +70,7 @@ class EarlierRuns {
   [[nodiscard]] static Noise unsaved_noise();
   /// Whether the run of that `Handed::origin` saves nothing.
   [[nodiscard]] static bool is_unsaved(std::uint64_t origin);
+  [[nodiscard]] static bool has_any_followed_a_change();
   [[nodiscard]] static bool has_ended(std::uint64_t store);
   /// Finds this start's, for the run of this `store` and pass. Collective.
   void find(const comm::Communicator& comm, std::uint64_t store, std::uint64_t pass_id);

@@ -1,5 +1,5 @@
-// The part of a run that holds its restored steps to what they were seen to take from runs that
-// have not been taken again. It holds for an independent run too.
+// The part of a run that holds its restored steps to what they were seen to take from other runs.
+// It holds for an independent run too.
 #include <fmt/format.h>
 
 #include "run/impl.hpp"
@@ -12,11 +12,19 @@ auto Run::Impl::doubt_of_extended_input(const run::CheckRecord& stored) -> Doubt
   const run::Leeway& leeway = accounts_.totals().leeway;
   const bool is_extended = is_given_more_steps(stored);
   const std::string folder = comm_.first_of(dependencies_.take_extended_input(is_extended));
-  if (folder.empty() || !has_body_ || (bytes_.empty() && !leeway.has_derived_results)) return {};
+  if (folder.empty() || !has_body_ ||
+      (bytes_.empty() && !leeway.has_derived_results && !has_timed_results(stored)))
+    return {};
   const bool is_member = comm_.any(has_taken_turns() && !leeway.leads_turns);
   if (is_extended && (is_member || leeway.grows_by_windows || outer_steps_given_up_)) return {};
   return {fmt::format("it has read frames of {}, which has taken more steps since", folder),
           !is_member};
+}
+
+std::string Run::Impl::why_input_leads_back() {
+  if (driver_ == run::Driver::sbx || !comm_.any(run::EarlierRuns::has_any_followed_a_change()))
+    return "";
+  return comm_.first_of(dependencies_.why_stale(accounts_.totals().leeway));
 }
 
 // A saved run hands on the same sum in each start, whatever the ranks make of its bits.

@@ -173,6 +173,7 @@ void Run::Impl::note_end_for_later_runs(const run::Loss& loss) {
   ended.has_steps_since_0_5 = saves() && accounts_.totals().leeway.has_steps_since_0_5;
   ended.grows_by_windows = accounts_.totals().leeway.grows_by_windows;
   ended.saves = saves();
+  ended.follows_a_change = accounts_.totals().leeway.follows_a_change;
   if (!saves() && loss.error > 0) ended.noise = digest_of(state_.digest(), comm_.rank());
   ended.has_lost_frames = stores_ && checkpointer_.kept()->has_discarded_parts() &&
                           (is_independent_ || has_taken_turns());

@@ -101,22 +101,26 @@ def test_a_leader_starts_over_for_its_windows_images(window: str, tmp_path: Path
     assert start(program, tmp_path, "", 3).stdout.split() == ["6.0"] * 2
 
 
-def test_erased_frames_are_made_again_in_the_start_that_needs_them(tmp_path: Path) -> None:
+@pytest.mark.parametrize("loop", LOOPS)
+def test_erased_frames_are_made_again_in_the_start_that_needs_them(loop: str,
+                                                                   tmp_path: Path) -> None:
     program = SHOTS + """
     solve_shots()
-    with sbx.exit_on_error(), open_run("forward", 2) as forward:
+    with sbx.exit_on_error():
+        forward = open_run("forward", 2)
         forward.protect_field("u", u, *where)
         frames = sbx.Series(forward, "frames", u.dtype, *where)
         forward.solve(**count(u), after_step=lambda n: frames.append(n, u))
-        with open_run("backward", 2) as run:
-            run.protect_field("v", v, *where)
-            run.protect_image("image", image, *where)
-            run.solve(**count(v),
-                      after_step=lambda n: np.add(image, total * frames.read(n), out=image))
-        frames.erase()
+    add = lambda n: np.add(image, total * frames.read(int(v.flat[0])), out=image)
+    with sbx.exit_on_error(), open_run("backward", 2) as run:
+        run.protect_field("v", v, *where)
+        run.protect_image("image", image, *where)
+        LOOP
+    frames.erase()
+    forward.close()
     assert (image == 3 * total).all()"""
     for steps in 1, 2:
-        start(program, tmp_path, "", steps)
+        start(program.replace("LOOP", LOOPS[loop]), tmp_path, 2, steps)
 
 
 @pytest.mark.parametrize("act", ["run.keep('picked', v, *where)", "frames.append(0, v)",
@@ -161,3 +165,19 @@ def test_a_recall_does_not_hide_an_added_shot_from_an_extended_stack(tmp_path: P
         "LOOP", 'run.solve(**count(v), after_step=lambda n: mask.recall("mask", w, *where))')
     start(program, tmp_path, 2, 1)
     assert "shot1" in start(program, tmp_path, 3, 1, 2, code=64).stderr
+
+
+def test_a_step_that_is_picked_from_a_series_follows_its_extension(tmp_path: Path) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run("forward", int(words[0])) as forward:
+        forward.protect_field("u", u, *where)
+        frames = sbx.Series(forward, "frames", u.dtype, *where)
+        forward.solve(**count(u), after_step=lambda n: frames.append(n, u))
+        with open_run("main", 9) as run:
+            run.protect_field("v", v, *where)
+            run.solve(**count(v), after_step=lambda n: n == frames.read(frames.steps[-1]).max()
+                      and run.keep("picked", v, *where))
+            run.recall("picked", v, *where)
+    assert (v == int(words[0])).all()"""
+    for steps in 2, 3:
+        start(program, tmp_path, steps)

@@ -99,8 +99,10 @@ def test_each_rank_s_own_run_and_its_round_off_are_no_change(tmp_path: Path) -> 
     with sbx.exit_on_error(), sbx.Run(MPI.COMM_SELF, steps=2, progress=False) as run:
         for name, array in ("w", w), ("residual", residual):
             run.protect_field(name, array, w.shape, ((0, 0, 0), w.shape))
+        run.input("model", np.full(4, float(words[0])))
         run.solve(**count(w))"""
-    assert [given_up(program, tmp_path, machines=machines) for machines in (2, 3)] == [0, 0]
+    for model, machines in (1, 2), (1 + 2**-52, 3):
+        assert given_up(program, tmp_path, model, machines=machines) == 0
 
 
 def test_a_source_s_sign_shows_in_the_traces_of_a_field_that_has_faded(tmp_path: Path) -> None:

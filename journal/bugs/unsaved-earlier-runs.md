@@ -20,6 +20,8 @@ A model that tested these fixes found more. The first four came with them.
 | `last_digits_with_no_folder_refused` | Inputs were compared bit for bit | An exact run goes by its results. A lossy one is still compared so |
 | `end_step_reader_loses_its_image` | A forward run started over for its reader, which as a loop on `end_step` was then refused | It follows |
 | `picked_step_misses_grown_series` | A picked step did not count for an extended series | It does |
+| `reader_of_0_5_keeps_old_image` | A store of 0.5 lacks its inputs' steps | Any new step of one counts, unless the reader is independent |
+| `rising_reader_lacks_erased_frames` | An extended reader needs frames that were erased, and is in its first pass | None yet. It is refused, as on 0.5 |
 | `flipped_source_with_no_folder` | The traces counted only by their squares | They have signed sums too |
 | `backward_reader_passes_for_rising` | Only the first and the latest read were compared | Any read that goes back counts |
 | `added_shot_missed_after_a_recall` | A recall made an extension bear an added run | It is refused |

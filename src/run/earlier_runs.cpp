@@ -231,7 +231,10 @@ auto EarlierRuns::change_since_0_5(const Spared& spared) const -> std::optional<
   const bool has_scratch = std::ranges::any_of(leeway_->inputs, &Input::is_scratch);
   for (const EndedRun& now : present_) {
     const Pass& pass = now.run.details.value().pass;
-    if (!counts(now) || is_input(now.run)) continue;
+    // `Dependencies` compares an input's pass and kept arrays, but such a store lacks its steps.
+    const bool is_compared =
+        now.is_newer_than_0_5 || !leeway_->recalls.empty() || now.grows_by_windows;
+    if (!counts(now) || (is_input(now.run) && is_compared)) continue;
     if (!now.is_newer_than_0_5) {
       if (now.has_steps_since_0_5 && !may_grow(now, spared)) return Change{now.folder};
     } else if (!has_scratch) {

@@ -25,10 +25,12 @@ def test_only_an_extension_or_a_new_folder_repeats_the_steps(
     assert result.stdout.split() == [str(total), str(given_up)]
 
 
-def test_a_run_follows_an_earlier_one_that_this_release_has_stepped(tmp_path: Path) -> None:
+@pytest.mark.parametrize("route", ["memory", "series"])
+def test_a_run_follows_an_earlier_one_that_this_release_has_stepped(
+        route: str, tmp_path: Path) -> None:
     shutil.unpack_archive(HERE / "stages.tar.xz", tmp_path)
     for steps in 3, 5:
-        result = mpirun([PYTHON, HERE / "stages.py", tmp_path / "out", str(steps)], (1, 1))
+        result = mpirun([PYTHON, HERE / "stages.py", tmp_path / route, str(steps)], (1, 1))
         assert "resuming from the checkpoint of step 2" in result.stderr
         assert int(result.stdout) == 2 * steps and ("starts over" in result.stderr) == (steps > 3)
 

@@ -93,6 +93,7 @@ bool NoiseChecks::carry_over(Recorder* recorder) {
   if (order_of(uses) != findings_->orders.front()) return false;
 
   Pricer pricer(*trial_, *identity_, *findings_, identity_->typical_step);
+  pricer.look_for_iteration();
   for (const exchange::Use use : uses) {
     const double sensitivity = pricer.sensitivity(use);
     if (sensitivity == 0) continue;

@@ -116,6 +116,7 @@ void NoiseChecks::measure_exchanges() {
                       exchanger.compresses() && !findings_->cargo_varies;
   findings_->bands = shapes ? (steps_a_use >= 240 ? 2 : 1) : 0;
   Pricer pricer(*trial_, *identity_, *findings_, identity_->typical_step);
+  pricer.look_for_iteration();
   for (const exchange::Use use : uses) {
     stage("cost", [&] {
       if (auto cost = pricer.cost(use, findings_->bands))

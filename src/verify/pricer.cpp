@@ -13,6 +13,15 @@ double sum_of(std::span<const double> values) { return std::reduce(values.begin(
 
 }  // namespace
 
+void Pricer::look_for_iteration() {
+  auto& exchanger = trial_->exchanger();
+  if (!trial_->subject().comm->any(exchanger.has_had_longer_step())) return;
+  const std::size_t at_rest = exchanger.exchanges();
+  trial_->add_probe(identity_->sizes, findings_->amplitude);
+  exchanger.aside([&] { trial_->rough_step(n_, kCoarseShare); });
+  iterates_ = trial_->subject().comm->any(exchanger.exchanges() > at_rest);
+}
+
 double Pricer::sensitivity(exchange::Use use) {
   return kick(use, {0, trial_->exchanger().census(use.plan).lossy_shares.size()});
 }
@@ -36,8 +45,16 @@ std::optional<UseCost> Pricer::cost(exchange::Use use, std::size_t shaped_bands)
   return bands > 0 ? std::optional(cost) : std::nullopt;
 }
 
-// Nothing tells the scale of an exchange's data, so the noise is searched for.
+// An iteration would hold its residual against a right side of 0, and go on until underflow. So a
+// faint probe shows first whether the noise lasts. It gives no price, since it would meet a
+// medium's.
 double Pricer::kick(exchange::Use use, Band band, double roughness) {
+  if (iterates_ && kick_on(0x1p-30 * findings_->amplitude, use, band, roughness) == 0) return 0;
+  return kick_on(0, use, band, roughness);
+}
+
+// Nothing tells the scale of an exchange's data, so the noise is searched for.
+double Pricer::kick_on(double probe, exchange::Use use, Band band, double roughness) {
   constexpr int kAttempts = 4;
   auto& exchanger = trial_->exchanger();
   const auto& census = exchanger.census(use.plan);
@@ -51,8 +68,7 @@ double Pricer::kick(exchange::Use use, Band band, double roughness) {
     std::vector<double> noise(census.lossy_shares.size());
     std::fill(&noise[band.first], noise.data() + band.end, rms * amplitude);
     trial_->load_rest();
-    // An iteration would hold its residual against a right side of 0, and go on until underflow.
-    if (may_iterate_) trial_->add_probe(identity_->sizes, 0x1p-30 * amplitude);
+    if (probe > 0) trial_->add_probe(identity_->sizes, probe);
     exchanger.set_test_noise(use, noise);
     trial_->rough_step(n_, roughness);
     exchanger.set_test_noise(use, {});

@@ -17,13 +17,12 @@ inline constexpr int kStepsToShow = 3;
 
 class Pricer {
  public:
-  /// The noise comes in step `n`. To price all of its uses, first take it on a state at rest.
+  /// The noise comes in step `n`.
   Pricer(Trial& trial, const Identity& identity, const Findings& findings, std::int64_t n)
-      : trial_(&trial),
-        identity_(&identity),
-        findings_(&findings),
-        n_(n),
-        may_iterate_(trial.exchanger().has_had_longer_step()) {}
+      : trial_(&trial), identity_(&identity), findings_(&findings), n_(n) {}
+
+  /// Before uses that may have no price, and right after that step was taken from rest.
+  void look_for_iteration();
 
   /// With the same noise in every group. 0 if none gets any, or if the energy does not show it.
   double sensitivity(exchange::Use use);
@@ -39,13 +38,15 @@ class Pricer {
   };
 
   double kick(exchange::Use use, Band band, double roughness = kCoarseShare);
+  /// On a probe of this amplitude, which may be 0.
+  double kick_on(double probe, exchange::Use use, Band band, double roughness);
   void find_shaping(GroupCost& cost);
 
   Trial* trial_;
   const Identity* identity_;
   const Findings* findings_;
   std::int64_t n_;
-  bool may_iterate_;
+  bool iterates_ = false;
   double rms_ = 1;          ///< For each unit of the amplitude. The last that did, as a guess.
   double kick_energy_ = 0;  ///< Of the error that the state holds.
 };

@@ -67,6 +67,16 @@ IMPLICIT = """
             run.solve(advance=advance, energy=energy)
             return run.statistics()
     expect_lossy_and_right(solve)"""
+# Its first step is longer than the others, and each transposes a medium of ones.
+MEDIUM = """
+    def step(n):
+        u[...] = shift(u if n > 0 else shift(u, 0), 1)
+        of_medium.exchange(np.ones(lines.shape), v)
+        u[...] *= v
+    with sbx.exit_on_error(), open_shift("always", 60) as run:
+        of_medium = run.plan_reverse(there)
+        run.solve(step, energy)
+        assert run.statistics().lossy_uses == 2"""
 # From step 300 on, the field travels in another unit.
 EARLY_END = """
     def step(n):
@@ -97,6 +107,10 @@ def test_a_validated_step_that_has_kept_a_copy_is_refused(tmp_path: Path) -> Non
 
 def test_an_iteration_on_the_true_residual_ends_in_rough_steps(tmp_path: Path) -> None:
     start(PRELUDE + IMPLICIT, tmp_path)
+
+
+def test_a_longer_step_gives_a_transposed_medium_no_noise(tmp_path: Path) -> None:
+    start(PRELUDE + MEDIUM, tmp_path)
 
 
 def test_a_validated_run_looks_only_at_its_next_steps(tmp_path: Path) -> None:

@@ -216,7 +216,7 @@ void Ghosts::with_initial(const std::function<void()>& work) {
 }
 
 void Ghosts::with_those_of_first_start(std::optional<std::uint64_t>& set_late, bool is_first_start,
-                                       const std::function<void()>& work) {
+                                       bool is_vouched_for, const std::function<void()>& work) {
   const auto restored = std::exchange(restored_, {});
   if (has_halo_ && is_first_start) {
     std::uint64_t regions = 0;
@@ -224,7 +224,8 @@ void Ghosts::with_those_of_first_start(std::optional<std::uint64_t>& set_late, b
       regions |= changes(array).grid_regions;
     set_late = comm_->all_reduce(regions, MPI_BOR);
   }
-  if (is_first_start || !set_late || restored.empty()) return work();
+  if (is_first_start || !set_late || restored.empty() || (*set_late != 0 && !is_vouched_for))
+    return work();
   keep_during([&, regions = *set_late] {
     for (std::size_t array = 0; array < restored.size(); ++array) {
       const Part& part = (*state_)[array];

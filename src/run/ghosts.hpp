@@ -49,8 +49,9 @@ class Ghosts {
   void with_initial(const std::function<void()>& work);
   /// The same for a loop on `end_step`, which may set its walls after the restore. Its first start
   /// notes the regions of the grid that it has `set_late`. An older store does not know them.
+  /// A resume may not set them again, and so hide an edit, unless it `is_vouched_for`.
   void with_those_of_first_start(std::optional<std::uint64_t>& set_late, bool is_first_start,
-                                 const std::function<void()>& work);
+                                 bool is_vouched_for, const std::function<void()>& work);
   /// For a second pass.
   void start_over();
   /// It sends nothing.

@@ -12,10 +12,11 @@ def test_a_loop_on_end_step_may_read_the_ghosts_of_its_body(tmp_path: Path) -> N
     def start(folder, wall, end):
         w = np.ones((len(u) + 2, 4, 4))
         def step(n): w[1:-1] += 0.1 * (w[:-2] + w[2:] - 3 * w[1:-1])
-        with open_run(folder, 60) as run:
+        with sbx.Run(comm, steps=60, checkpoint_folder=folder,
+                     checkpoint_fingerprint=folder * (folder != "once")) as run:
             run.protect_field("w", w, *where, halo=(1, 0, 0))
             first = run.restore()
-            w[-comm.rank] = wall
+            if folder != "once" or first == 0: w[-comm.rank] = wall
             run.calibrate(step, lambda: float(np.sum(w[1:-1]**2)), last_step=60)
             for n in range(first, end):
                 step(n)
@@ -23,6 +24,8 @@ def test_a_loop_on_end_step_may_read_the_ghosts_of_its_body(tmp_path: Path) -> N
                 run.end_step()
             run.finish()
         return w
+    start("once", 2, 45)
+    assert "another problem" in refusal(start, "once", 4, 60)
     for wall in 1, 2:
         start(f"parts{wall}", wall, 45)
         assert "another problem" in refusal(start, f"parts{wall}", 3, 60)

@@ -8,7 +8,7 @@ Found by a model that tested the clients of 0.6. Script: `implicit_step_never_co
 
 **Fix.** A rough step's exchanges are exact once it has made as many as the longest exact step, or three times that if an operator has two routes. If the step makes fewer exchanges at rest than on a probe, each use's noise is first tried on a faint probe, and priced from rest only if it lasts.
 
-**A regression.** At first the probe gave the price, in any solver with one longer step. A transposed medium then got noise, and the ratio fell from 2.59 to 1.62. A model that tested the fix found that (`transposed_medium_is_priced`). See `test_a_longer_step_gives_a_transposed_medium_no_noise`.
+**A regression.** At first the probe gave the price, in any solver with one longer step. A transposed medium then got noise, and the ratio fell from 2.59 to 1.62. A model that tested the fix found that (`transposed_medium_is_priced`), and a sound run that started over exactly for it (`transposed_medium_starts_over`). See `test_a_longer_step_gives_a_transposed_medium_no_noise`.
 
 Only the exchanges that a step makes at rest are priced, and those whose noise the iteration removes get none. So such a solver compresses its right side, and not its turns.
 

@@ -6,8 +6,8 @@ A model that tested 0.5 (stress) found it. Script: `one_absent_member_blocks_new
 
 **Cause.** A wiped member may vote once most others have told it the last round, or if nobody remembers any. Neither held.
 
-**Fix.** If the last job that anyone remembers has ended, a first start's rule applies: few may be absent, and they get the whole wait. A later job would have left its vote with at least two of those present, unless they were wiped, which is the first start's risk too.
+**An attempt that failed.** If the last job that anyone remembered had ended, a first start's rule applied. The script passed, but a model that tested the change lost saved steps in two ways.
+In `wiped_members_outvote_a_stopped_run`, the absent members held all pieces, and the rest began afresh. In `old_disk_lets_wiped_members_outvote_a_run`, the remembered job was not the last, so even its spares could not be done without.
+It was undone, and the bug is open. To allow it only with an archive has not been tried.
 
-**Test.** `Voting.OnceAJobHasEndedWipedMembersStartTheNextWithoutASpare`.
-
-**Cost, and what is left.** Such a start takes `--wait`. In the middle of a job, most members must still remember it.
+**Test.** `Voting.EvenAfterAJobsEndWipedMembersDoNotOutvoteAnAbsentOne` keeps the attempt from coming back.

@@ -50,7 +50,7 @@ TEST(Voting, OneDiskThatRemembersAJobKeepsWipedOnesFromStartingAfresh) {
   EXPECT_FALSE(cluster.run_until_step(100s));
 }
 
-TEST(Voting, OnceAJobHasEndedWipedMembersStartTheNextWithoutASpare) {
+TEST(Voting, EvenAfterAJobsEndWipedMembersDoNotOutvoteAnAbsentOne) {
   for (const int wiped : {3, 7, 10}) {
     Running cluster(12, 2);
     cluster.request_stop(0);
@@ -59,8 +59,7 @@ TEST(Voting, OnceAJobHasEndedWipedMembersStartTheNextWithoutASpare) {
     cluster.begin_next_job(true);
     for (MemberId member = 0; member < 11; ++member)
       cluster.boot(member, member < wiped ? Disk::empty : Disk::kept);
-    EXPECT_EQ(cluster.run_until_step(cluster.settings.patience - 1s), wiped == 3);
-    EXPECT_TRUE(cluster.run_until_step(15s)) << wiped;
+    EXPECT_EQ(cluster.run_until_step(2 * cluster.settings.patience), wiped == 3);
   }
 }
 

@@ -8,17 +8,18 @@ Outside a `Run`, [a rank worked](stuck-starts.md) if it had five times as much u
 | Count user time only with touched pages | Restarts a sound computation on little memory |
 | A lower ratio | More ranks in turn close any gap |
 | A profiling signal inside each rank | Takes a signal from the program, and misses those without libsbx |
-| **Read the program counter by `ptrace`** | Chosen, and the only one built |
+| Read the program counter by `ptrace` | Built in 52d4efd0, and removed |
 
-Only a process that is busy, and has moved no bytes, is looked at, eight times in a stall timeout at most. Each running thread is halted up to eight times, and the search ends at the first sign of work.
+Each running thread of a busy rank was halted up to eight times. It waited if all samples lay in MPI's libraries or libc, and a polling one worked if it ran 1 ms in its own code with no system call.
+`hung_rank_outside_a_run_never_restarted` and `work_taken_for_stall_2` passed. But a model that tested it broke sound programs:
 
-| By its ticks | It works if | It waits if |
-| --- | --- | --- |
-| It works | Any sample is in its own code, or none is in MPI's | Some are in MPI's libraries, and the rest in libc |
-| It polls | From a sample in its own code, it runs 1 ms with no system call | Otherwise, so a loop on `MPI_Test` is still a wait |
+| Script | What happened |
+| --- | --- |
+| `look_cuts_a_system_call_short` | A halt inside the kernel made a blocking `send` or `recv` return short. A program that trusted it read wrong data |
+| `reductions_taken_for_a_wait` | A loop of small reductions was always found in MPI, and restarted |
+| `own_library_taken_for_mpi` | A library of the user's had a name like one of MPI's |
 
-An unknown library counts as the program's, and with no right to trace nothing is found. Both leave the old rule, as does a static MPI.
-Each sample has its own thread, whose end releases the rank, so no path leaves one halted. A rank that enters a call such as `epoll_wait` in that instant may get EINTR, as after SIGCONT.
+So the old rule stands. A launcher must not halt its ranks.
 
 ## Other hosts
 

@@ -18,4 +18,4 @@ no lower limit was tried.
 A later model ran both scripts once on a heavily loaded host, where they passed with no change. That is their timing, so they stay listed.
 It tried no fix: counting MPI's messages as work would hide the hang of a job whose ranks ping each other.
 
-Both have [since been mended](../where-a-rank-is.md).
+`work_on_another_host` has [since been mended](../where-a-rank-is.md), and an attempt on the other has failed.

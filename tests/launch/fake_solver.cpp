@@ -2,7 +2,7 @@
 //   fake_solver FOLDER [steps=N] [step_ms=N] [bytes=N] [pulse=0] [exit=1] [catch=1] [stuck_on=FILE]
 //               [shot_steps=N] [rank=R|machine=NAME at=STEP|before=1|after=1 do=WHAT [once=1]]
 // WHAT is an exit code, or abort, mpi_error, segv, hang, vanish, unfit, miss, check, judge,
-// deadlock, poll, turns, or 4 s of sleep, compute, send or work alone. With `shot_steps`, each so
+// deadlock, poll, or 4 s of sleep, compute, send or work alone. With `shot_steps`, each so
 // many steps are a Run, and `at` and `once` are for each. Rank 0 keeps the step in FOLDER/step,
 // from which a restart goes on, and every rank adds a line to FOLDER/starts. With `exit`, an exit
 // code is given by exit(). With `catch`, the ranks end by noting an error, and exit with 0. With
@@ -180,15 +180,6 @@ class Solver {
     fs::rename(draft, folder_ / "step");
   }
 
-  void take_turns_until(std::chrono::steady_clock::time_point end) const {
-    for (int turn = 0, goes_on = 1; goes_on != 0; turn = (turn + 1) % size_) {
-      const auto now = std::chrono::steady_clock::now();
-      if (turn == rank_) compute_until(now + std::chrono::milliseconds(10));
-      goes_on = now < end ? 1 : 0;
-      MPI_Bcast(&goes_on, 1, MPI_INT, turn, MPI_COMM_WORLD);
-    }
-  }
-
   void misbehave(int shot) const {
     const fs::path mark = folder_ / fmt::format("once{}.{}", rank_, shot);
     if (number("once") != 0 && !fs::create_directory(mark)) return;
@@ -197,7 +188,6 @@ class Solver {
     if (what == "sleep") return std::this_thread::sleep_until(until);
     if (what == "compute") return compute_until(until);
     if (what == "send") return send_until(until);
-    if (what == "turns") return take_turns_until(until + std::chrono::seconds(3));
     for (int found = 0; what == "poll" && found == 0;)
       MPI_Iprobe(MPI_ANY_SOURCE, 1, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
     if (what == "judge") {

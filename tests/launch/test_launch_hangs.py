@@ -18,13 +18,7 @@ def supervise(script: str, folder: Path, options: str,
                *options.split())
 
 
-@pytest.mark.parametrize("wait", ["deadlock", "hang"])
-def test_a_wait_that_spins_on_shared_memory_is_no_work(tmp_path: Path, wait: str) -> None:
-    result = supervise("", tmp_path, f"before=1 rank=1 do={wait} once=1", SPINNING)
-    assert result.returncode == 0 and "outside a Run" in result.stderr
-
-
-def test_nor_is_a_programs_own_polling(tmp_path: Path) -> None:
+def test_a_programs_own_polling_is_no_work(tmp_path: Path) -> None:
     result = supervise("", tmp_path, "before=1 rank=1 do=poll once=1")
     assert result.returncode == 0 and "outside a Run" in result.stderr
 
@@ -32,12 +26,6 @@ def test_nor_is_a_programs_own_polling(tmp_path: Path) -> None:
 def test_a_rank_may_compute_while_another_spins(tmp_path: Path) -> None:
     result = supervise("", tmp_path, "before=1 rank=1 do=compute", SPINNING)
     assert (result.returncode, len(starts(tmp_path))) == (0, 2)
-
-
-def test_ranks_may_take_turns_to_compute(tmp_path: Path) -> None:
-    on_four = [{"2": "4", "self,tcp": "self,vader"}.get(word, word) for word in MPIRUN]
-    result = supervise("", tmp_path, "before=1 do=turns", on_four)
-    assert (result.returncode, len(starts(tmp_path))) == (0, 4)
 
 
 def test_a_rank_on_another_host_may_compute(tmp_path: Path) -> None:

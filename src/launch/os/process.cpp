@@ -146,6 +146,12 @@ base::Usage usage_of(pid_t pid) {
   return usage;
 }
 
+bool is_reading(pid_t pid, int descriptor) {
+  std::string call;
+  std::getline(std::ifstream(fmt::format("/proc/{}/syscall", pid)), call);
+  return call.starts_with(fmt::format("{} {:#x} ", SYS_read, descriptor));
+}
+
 Environment environment_of(pid_t pid) {
   std::ifstream file(fmt::format("/proc/{}/environ", pid));
   Environment all;

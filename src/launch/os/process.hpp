@@ -43,6 +43,8 @@ struct ProcessStat {
 ProcessStat stat_of(pid_t pid);
 /// Since it began.
 base::Usage usage_of(pid_t pid);
+/// Whether it sleeps in a read of that descriptor. Only one with a debugger's rights can tell.
+bool is_reading(pid_t pid, int descriptor);
 std::vector<pid_t> all_processes();
 /// What the process was started with.
 Environment environment_of(pid_t pid);

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <fstream>
 
-#include "base/background.hpp"
 #include "launch/os/process.hpp"
 #include "launch/os/touched_pages.hpp"
 #include "pulse/page.hpp"
@@ -44,7 +43,6 @@ void ProcessWatch::add_to(PulseSample& sample, Time now) {
     if (next_scan_ > Time{0}) sample.moved |= scan(sample.arriving);
     if (sample.moved) looked_.reset();
     sample.moved = sample.moved || touches_memory(now);
-    sample.moved |= runs_own_code(now);
     next_scan_ = now + period_;
   }
   const auto polls = [&](const auto& entry) {
@@ -103,47 +101,13 @@ bool ProcessWatch::touches_memory(Time now) {
   return false;
 }
 
-// By its ticks, MPI that polls shared memory looks like work, and ranks that take turns to compute
-// look like a wait.
-bool ProcessWatch::runs_own_code(Time now) {
-  if (search_.valid()) {
-    if (search_.wait_for(Time{0}) != std::future_status::ready) return false;
-    bool works = false;
-    for (const auto& [pid, place] : search_.get()) {
-      works |= place == Whereabouts::own_code;
-      if (processes_.contains(pid)) processes_[pid].is_in_mpi = place == Whereabouts::mpi;
-    }
-    return works;
-  }
-  if (now < next_search_) return false;
-  next_search_ = now + look_period_ / 2;
-  std::map<pid_t, bool> polls_by_calls;
-  for (auto& [pid, process] : processes_) {
-    const base::Usage added = process.last - std::exchange(process.sought, process.last);
-    if (process.is_only_busy && added.transfers == 0 && process.stat.parent != getpid())
-      polls_by_calls[pid] = !process.is_in_user_mode;
-  }
-  if (polls_by_calls.empty()) return false;
-  search_ = base::in_background([polls_by_calls] {
-    std::map<pid_t, Whereabouts> places;
-    for (const auto& [pid, polls] : polls_by_calls) {
-      places[pid] = whereabouts_of(pid, polls);
-      if (places[pid] == Whereabouts::own_code) break;
-    }
-    return places;
-  });
-  return false;
-}
-
 bool ProcessWatch::Process::update(const base::Usage& usage) {
   const bool transferred = usage.transfers != last.transfers;
   const bool slept = std::exchange(last, usage) == usage;
   const base::Usage added = usage - judged;
   if (!transferred && !slept && !added.can_be_judged()) return false;
   judged = usage;
-  is_in_user_mode = added.is_in_user_mode();
-  is_only_busy = !transferred && !slept;
-  const bool worked = transferred || (!slept && is_in_user_mode && !is_in_mpi);
+  const bool worked = transferred || (!slept && added.is_in_user_mode());
   const bool polled = std::exchange(polls, !worked && !slept);
   // A wait counts from its beginning.
   return worked || (polls && !polled);

@@ -12,7 +12,6 @@
 #include "launch/membership/pulse_sample.hpp"
 #include "launch/membership/settings.hpp"
 #include "launch/os/process.hpp"
-#include "launch/os/whereabouts.hpp"
 
 namespace sbx::launch {
 
@@ -31,12 +30,8 @@ class ProcessWatch {
  private:
   struct Process {
     base::Usage judged;  ///< When `polls` was last decided.
-    base::Usage sought;  ///< When the last search for own code began.
     base::Usage last;
     bool polls = false;
-    bool is_only_busy = false;  ///< It has neither slept nor moved any bytes.
-    bool is_in_user_mode = false;
-    bool is_in_mpi = false;        ///< By that search.
     bool awaits_launcher = false;  ///< As MPICH does in MPI_Init, until all ranks are there.
     ProcessStat stat{};
 
@@ -48,8 +43,6 @@ class ProcessWatch {
   bool scan(const std::vector<int>& arriving);
   /// Whether one has been busy in the kernel. Call it after each scan that found no work.
   bool touches_memory(Time now);
-  /// Whether one that only uses its processor has been found at work. Call it after each scan.
-  bool runs_own_code(Time now);
   /// Whether it has an ancestor that waits in MPI, and so not for it.
   [[nodiscard]] bool is_helper(pid_t pid) const;
 
@@ -61,8 +54,6 @@ class ProcessWatch {
   Time look_period_;
   std::optional<Time> looked_;  ///< At their memory, if no other work has been seen since.
   std::future<bool> look_;
-  Time next_search_{0};
-  std::future<std::map<pid_t, Whereabouts>> search_;
 };
 
 }  // namespace sbx::launch

@@ -11,3 +11,5 @@ A model that tested the first fixes after 0.5 (mainjob) found it. Script: `super
 **Test.** `test_a_launcher_that_hangs_on_a_rank_that_died_before_any_run`.
 
 **Cost, and what is left.** The restart comes after the stall timeout and 10 s.
+
+**What it broke.** A model that tested it found sound jobs ended for any zombie, or for ranks that had left by `_exit(0)`: `zombie_before_the_ranks_ends_a_sound_job`, `finished_ranks_taken_for_lost`. Now all of the launcher's own children must be zombies. See `test_a_zombie_of_a_ranks_script_is_no_dead_rank`.

@@ -11,9 +11,10 @@ namespace sbx::launch {
 struct FailedStart {
   std::string cause{};
   Position reached{};
-  bool has_launched = true;  ///< Ranks began, and were not left waiting for the others to.
-  bool was_killed = false;   ///< From outside, or with a host.
-  bool may_be_bug = true;    ///< sbx did not halt it.
+  bool has_launched = true;   ///< Ranks began, and were not left waiting for the others to.
+  bool has_finished = false;  ///< Some did, so a script may skip them from now on.
+  bool was_killed = false;    ///< From outside, or with a host.
+  bool may_be_bug = true;     ///< sbx did not halt it.
 };
 
 /// When a supervisor starts again, and when it gives up. See journal/whom-a-supervisor-blames.md.
@@ -25,7 +26,7 @@ class Retries {
     if (gain == Gain::some) strikes_ = 0;
     // A command that has never launched may be mistyped. One that has now lacks a machine.
     const bool lacks_machine = can_launch_ && !start.has_launched;
-    can_launch_ |= start.has_launched;
+    if (start.has_launched) can_launch_ = !start.has_finished;
     const bool own_fault = !start.was_killed && !lacks_machine;
     const bool is_repeated_bug = gain == Gain::none && start.cause == last_cause_ &&
                                  start.reached.runs > 0 && start.may_be_bug;

@@ -60,3 +60,15 @@ def test_launches_that_fail_after_one_has_not_are_a_lost_hosts(tmp_path: Path) -
 def test_9_is_a_kill_only_from_mpichs_launcher(tmp_path: Path, hydra: str, code: int) -> None:
     script = f'[ $SBX_JOB_START = 3 ] || {{ {hydra} "$@" steps=0; exit 9; }}'
     assert supervise(script, tmp_path, "").returncode == code
+
+
+def test_a_step_that_fails_after_finished_ranks_lacks_no_host(tmp_path: Path) -> None:
+    result = supervise('[ $SBX_JOB_START = 1 ] && "$@"; exit 3', tmp_path, "")
+    assert (result.returncode, result.stderr.count("running it again")) == (3, 1)
+
+
+def test_a_zombie_of_a_ranks_script_is_no_dead_rank(tmp_path: Path) -> None:
+    wrapper = ("import os, sys, time; os.fork() or os._exit(0); time.sleep(4);"
+               "os.execv(sys.argv[1], sys.argv[1:])")
+    result = supervise("", tmp_path, "", [*MPIRUN, sys.executable, "-c", wrapper])
+    assert result.returncode == 0 and "has hung" not in result.stderr

@@ -5,7 +5,7 @@ A model that tested the rule of [what a result is made from](../what-a-result-is
 | Script | How it showed | Cause | Fix |
 | --- | --- | --- | --- |
 | `added_shot_misses_the_stack` | 35% off | An added run was no change | It is one |
-| `both_extended_keeps_old_image` | 56% off | Nor were further steps of both runs | They are, but for windows |
+| `both_extended_keeps_old_image` | 56% off | Nor were further steps of both runs | They are, but for windows. A finished run is refused |
 | `extended_run_of_0_5_keeps_old_image` | 170% off | A store of 0.5 counted only new passes | It counts any new step |
 | `run_begun_early_keeps_old_image` | 170% off | The list was taken at the restore | It is taken again before the first step. A change is refused there |
 | `dropped_shot_refused_after_added_one` | 64 | A finished run did not save the added shot in its list | It starts over for that shot |
@@ -19,7 +19,7 @@ Its steps now count too. A reader that is extended with it goes on only if it ha
 
 **Tests.** `test_grown_jobs.py`, and `test_a_run_follows_an_earlier_one_that_this_release_has_stepped`.
 
-**Cost.** Without `independent`, a survey with images repeats the shots after one that is added, and all but the first if it is extended. A loop on `end_step` copies its `Bytes` once, at the restore.
+**Cost.** Without `independent`, a survey with images repeats the shots after one that is added, and is refused if all are extended. A loop on `end_step` copies its `Bytes` once, at the restore.
 
 **Not mended.** A dropped shot stays in a finished stack, as that page's pairs show. In `independent_backward_runs_still_repeat` the answer is right, but forward runs that store copies of their field are repeated.
 To compare the copy with the field would be no proof: `u + w` is a copy of `u` until a correction makes `w` other than 0.

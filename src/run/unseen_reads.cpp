@@ -265,9 +265,12 @@ auto Run::Impl::compare_earlier_runs(const std::optional<run::CheckRecord>& stor
       change->kind == other_run && resumed_.was_finished && accounts_.totals().steps_given_up == 0;
   const bool is_replaced = change->kind == other_run || change->kind == other_folder;
   const bool may_repeat = is_replaced && !is_first_correction && !follows_new_noise();
+  // The old steps may be meant to keep what they read, as one window of several.
+  const bool may_be_window =
+      !earlier_runs_.first_change({.further_steps = true, .added_runs = bears_growth});
   const bool may_start_over =
       comm_.all(!may_repeat && !is_tied && !(lacks_input && change->kind == added_run) &&
-                !(is_continued && (takes_window || is_replaced)));
+                !(is_continued && (takes_window || may_be_window || is_replaced)));
   if (!may_start_over && !may_hold_others_results()) return {};
   resumed_.follows_a_change = may_start_over;
   return {may_have_used(change->folder), may_start_over};

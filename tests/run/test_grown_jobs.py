@@ -41,10 +41,11 @@ LOOPS = {"solve": "run.solve(**count(v), after_step=add)",
 
 
 @pytest.mark.parametrize("loop", LOOPS)
-def test_a_stack_follows_added_shots_and_its_extension_with_them(loop: str, tmp_path: Path) -> None:
+def test_a_stack_follows_added_shots_and_is_asked_if_both_grow(loop: str, tmp_path: Path) -> None:
     program = STACK.replace("LOOP", LOOPS[loop])
-    for words, told in ("21", "2.0 0"), ("215", "12.0 2"), ("316", "21.0 4"), ("416", "28.0 4"):
+    for words, told in ("21", "2.0 0"), ("215", "12.0 2"), ("315", "18.0 2"):
         assert start(program, tmp_path, *words).stdout.strip() == told
+    assert "run.independent()" in start(program, tmp_path, *"416", code=64).stderr
 
 
 def test_runs_that_one_start_extends_window_by_window_go_on(tmp_path: Path) -> None:

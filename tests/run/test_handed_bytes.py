@@ -244,6 +244,7 @@ def test_nor_do_such_bytes_lack_a_shot_that_is_put_in_front(tmp_path: Path) -> N
     assert images(tmp_path, "4 5 6", "own", "constant") == "1"
 
 
+@pytest.mark.usefixtures("independent_shots")
 def test_shots_that_count_from_0_may_protect_their_numbers(tmp_path: Path) -> None:
     survey(tmp_path, "0:5 1:5", "numbers")
     assert survey(tmp_path, "0 1", "numbers", ranks=3) == "11"

@@ -25,5 +25,6 @@ So the old rule stands. A launcher must not halt its ranks.
 
 A rank that cannot reach the supervisor's folder has a thread, which applies the rule of ticks to its own process and writes a line if it works.
 The first version read `/proc/self/io`. Where the supervisor could see that process after all, those reads passed for work, and hid a hang. It now calls `getrusage`.
+With a limit of 16 kB, a thread that kept a status file hid a hang, as a model that tested it found (`status_file_on_another_host_hides_a_hang`). Work is now over 10 MB a second.
 
-Left: there a rank's children are not seen, turns may be missed, and a wait in user mode counts as work.
+Left: there a rank's children are not seen, turns and slow reading may be missed, and a wait in user mode counts as work.

@@ -5,6 +5,9 @@
 
 namespace sbx::base {
 
+/// A helper that moves less than this only watches or logs.
+inline constexpr double kMostBytesOfMonitor_per_s = 1e7;
+
 struct Usage {
   std::int64_t transfers = 0;  ///< The bytes of its page faults, reads and writes.
   std::int64_t user_ticks = 0;

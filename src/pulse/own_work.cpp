@@ -26,14 +26,13 @@ base::Usage own_usage() {
 }  // namespace
 
 void watch_own_work(std::chrono::duration<double> period, std::function<void()> tell) {
-  // A thread that only keeps a log writes less.
-  static constexpr std::int64_t kLeastBytesOfWork = 16'384;
   base::start_detached([period, tell = std::move(tell)] {
     base::Usage last = own_usage();
     for (base::Usage judged = last;;) {
       std::this_thread::sleep_for(period);
       const base::Usage now = own_usage();
-      bool has_worked = (now - std::exchange(last, now)).transfers >= kLeastBytesOfWork;
+      const auto bytes = static_cast<double>((now - std::exchange(last, now)).transfers);
+      bool has_worked = bytes > base::kMostBytesOfMonitor_per_s * period.count();
       if ((now - judged).can_be_judged())
         has_worked |= (now - std::exchange(judged, now)).is_in_user_mode();
       if (has_worked) tell();

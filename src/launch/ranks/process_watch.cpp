@@ -18,7 +18,6 @@ constexpr Time kLongestPeriod{2000};
 constexpr std::int64_t kLeastPagesOfWork = 192;
 /// A helper that does less than this only watches or logs.
 constexpr double kMostTicksOfMonitor_per_s = 10;
-constexpr double kMostBytesOfMonitor_per_s = 1e7;
 
 bool awaits_launcher(pid_t pid) {
   const std::string socket = environment_of(pid)["PMI_FD"];
@@ -71,7 +70,7 @@ bool ProcessWatch::scan(const std::vector<int>& arriving) {
     const auto ticks = static_cast<double>(added.ticks());
     const auto bytes = static_cast<double>(added.transfers);
     moved |= ticks > kMostTicksOfMonitor_per_s * seconds(period_) + 1 ||
-             bytes > kMostBytesOfMonitor_per_s * seconds(period_);
+             bytes > base::kMostBytesOfMonitor_per_s * seconds(period_);
     moved_a_little.push_back(pid);
   }
   return moved ||

@@ -13,3 +13,5 @@ A survey now renews every receipt of a shot that it keeps.
 **Limit.** On a disk that keeps no times of birth, such as NFS 3, the refusal stays, and `SBX_ACCEPT_GAP=1` ends it.
 
 **Tests.** `test_a_chmod_does_not_make_a_folder_a_copy` and `Folder.ARenewedReceiptOf05OutlastsANewStamp`.
+
+**The first fix let a torn copy by.** A model that tested it (folders) wrote `torn_copy_slips_into_emptied_folder`: `rm -r out/*` leaves `.sbx` alone. Files may now be missing only if no listed file has been copied in, which its birth shows.

@@ -6,7 +6,8 @@ Scripts: `line_numbers_hide_a_models_spacing` and `coordinates_in_feet_pass_as_m
 
 **Cause.** Only the most telling coordinate of an axis was compared, and line numbers won. A coordinate's unit was read only from `units`.
 
-**Fix.** Where the winner is a numbering, every coordinate that is certainly the array's is compared too. A unit of length counts in any short attribute of a coordinate.
+**Fix.** Where the winner is a numbering, every coordinate that is certainly the array's is compared too. A unit counts as a whole attribute of a coordinate, or at its end in brackets or after "in". An unknown one in brackets at the end of `long_name` is refused.
+The first fix took any word, so "500 m west of the well" outranked the file's feet. A model that tested it (folders) wrote `comment_outranks_the_stated_unit` and `label_with_an_unlisted_unit`.
 A rotated survey with line numbers now needs `spacing = "ignored"`, as one without them did.
 
 **Tests.** `numbered_lines.nc` and `labelled_feet.nc` in test_model_signs.py.

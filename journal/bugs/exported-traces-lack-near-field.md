@@ -15,7 +15,9 @@ Script: `exported_traces_lack_the_near_field`, written by the model that made ex
 | Prepare the terms before the first step | That can take 20 s for 100 sources, in which no stop is heard, and every restart would pay it |
 | **Prepare them for up to 1 s in each save** | Chosen. Most shots need far less |
 
-**Limit.** If the saves have not sufficed to prepare the terms, the export of the traces is refused, and names the trace files. A finished store of 0.5 has no terms, and gives its samples as that release did.
+A run also prepares the rest before its last save, unless a stop comes. Without that, a shot of 100 sources could never be exported: `finished_run_never_exports_traces`, by a model that tested the fix (folders).
+
+**Limit.** If a stopped run's saves have not sufficed to prepare the terms, the export of the traces is refused, and names the trace files. A finished store of 0.5 has no terms, and gives its samples as that release did. That is the open bug `export_of_0_5_lacks_near_field`.
 Snapshots stay the grid's own state, since a point source's field has no value on a grid.
 
 **Cost.** Rank 0 passes once over a table of all receivers for each saved step. It was not timed apart.

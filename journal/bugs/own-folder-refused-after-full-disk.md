@@ -10,3 +10,6 @@ Script: `own_folder_refused_after_full_disk`, found by a model that tested 0.5 (
 To accept every such folder with no note would let in a backup that was put back in place.
 
 **Test.** `test_a_folder_whose_disk_missed_the_last_saves_resumes_and_its_copy_does_not`.
+
+**The first fix let a backup by.** A model that tested it (folders) wrote `backup_slips_after_full_disk`. A backup that is copied over the folder keeps its inode and birth.
+So the test is now the stamp's change time, in place of the birth. The folder must also have the last save that it did note. A folder that has files, but never noted a save, is still refused.

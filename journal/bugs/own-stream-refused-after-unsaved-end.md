@@ -6,8 +6,8 @@ Script: `own_stream_refused_after_unsaved_end`, found by a model that tested 0.5
 
 **Cause.** The file was noted as a result at the last step, for programs that leave `finish` out.
 
-**Fix.** A run with a store notes that in `finish`, or as it is dropped after its last step. A kill does neither.
+**A fix that was undone.** A run with a store noted that only in `finish`, or as it was dropped after its last step. The script passed.
+But a program that leaves `finish` out and calls `exit` does neither. A model that tested the fix (folders) wrote `whole_stream_replaced_after_exit`, in which another shot then replaced the whole file. That is worse than a refusal whose message gives a way on.
+`test_a_whole_file_is_kept_though_its_program_left_finish_out` guards it.
 
-**Limit.** A kill between the verdict and the last save still leaves a whole file, which a fresh start on other machines will not replace. Its message says to remove it.
-
-**Test.** `test_only_a_run_that_was_killed_after_its_last_step_may_lose_its_file`.
+**Left to try.** The note could keep the fingerprint until the run's end is saved, so that only the same problem may replace the file.

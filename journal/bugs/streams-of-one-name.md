@@ -10,3 +10,5 @@ Script: `streams_of_one_name_in_two_folders`, found by a model that tested 0.5 (
 To name a stream by its place in the output folder would orphan those of 0.5, and not help outside it. To rename only the second would give it the first one's frames once that is dropped.
 
 **Test.** `test_absolute_paths_that_end_alike_are_different_streams`.
+
+**The first fix renamed too much.** A model that tested it (folders) wrote `stream_of_0_5_gets_another_name` and `moved_folder_renames_its_stream`. Now only names that clash change, and a file in the output folder gets its place there.

@@ -9,9 +9,6 @@
 namespace sbx::checkpoint {
 namespace {
 
-/// An empty file that never changes. No copy can have its change time, and a copy has its
-/// modification time only if it has kept those of all files.
-constexpr const char* kStampName = "stamp";
 /// zip keeps times to 2 s. A time that has passed through a float may rise a little.
 constexpr std::int64_t kCoarsestTime_ns = 2'000'000'000;
 constexpr std::int64_t kMostRoundedUp_ns = 1'000'000;
@@ -40,12 +37,32 @@ FileSystem::Status stamp_of(const Store& out) {
   return out.files().status_of(out.root() / kStampName).value_or(FileSystem::Status{});
 }
 
+std::int64_t birth_of(const Store& out) {
+  return std::max(out.files().birth_of(out.root()), out.files().birth_of(out.root() / kStampName));
+}
+
+/// Whether something like `chmod` is all that has changed the stamp. A file that has been copied in
+/// since the list is born after it, though it was written before.
+bool has_had_no_copy(const Store& out, const Reached& note) {
+  if (note.born_ns == 0 || note.born_ns != birth_of(out)) return false;
+  const auto is_copied_in = [&](const Reached::File& listed) {
+    const Path file = out.root().parent_path() / listed.name;
+    const auto found = out.files().status_of(file);
+    return found && out.files().birth_of(file) > std::max(found->modified_ns, note.youngest_ns);
+  };
+  return std::ranges::none_of(note.files, is_copied_in);
+}
+
 void put_stamped(const Store& out, Reached note, std::uint64_t nonce) {
   if (stamp_of(out).changed_ns == 0) out.add_line(kStampName, "", Sync::with_name);
   const auto stamp = stamp_of(out);
   note.stamp_modified_ns = stamp.modified_ns;
   note.stamp_changed_ns = stamp.changed_ns;
-  note.born_ns = out.files().birth_of(out.root());
+  note.born_ns = birth_of(out);
+  for (const Reached::File& file : note.files) {
+    note.youngest_ns =
+        std::max(note.youngest_ns, out.files().birth_of(out.root().parent_path() / file.name));
+  }
   out.put(kReachedName, nonce, seal(note));
 }
 
@@ -136,10 +153,7 @@ std::string stale_output_file(const Store& out) {
   const std::int64_t shift_ns = stamp.modified_ns - note->stamp_modified_ns;
   const std::int64_t slack_ns =
       shift_ns != 0 && shift_ns < kMostRoundedUp_ns ? kCoarsestTime_ns : 0;
-  // A `chmod` changes the stamp too. A copy over the folder can make a file stale, but removes
-  // none.
-  const bool is_same_folder =
-      note->born_ns != 0 && note->born_ns == out.files().birth_of(out.root());
+  const bool is_same_folder = shift_ns == 0 && has_had_no_copy(out, *note);
   for (const Reached::File& listed : note->files) {
     const auto found = out.files().status_of(out.root().parent_path() / listed.name);
     if (!found && is_same_folder) continue;

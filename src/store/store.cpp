@@ -101,7 +101,9 @@ Inventory Store::list(const Incarnation& holder) const {
       const Buffer bytes = read_record(name);
       if (const auto note = unseal_if_whole<Reached>(bytes)) {
         found.reached = note->save;
-        found.is_born_since = note->born_ns != 0 && note->born_ns != files_->birth_of(root_);
+        found.noted = note->noted;
+        const auto stamp = files_->status_of(root_ / kStampName);
+        found.has_same_stamp = stamp && stamp->changed_ns == note->stamp_changed_ns;
       }
       if (const auto older = unseal_if_whole<Mark>(bytes)) found.reached = older->saved;
     }

@@ -35,7 +35,8 @@ struct Inventory {
   /// Of an output folder: the last save that was begun in it. Of a machine's store: the last that
   /// the folder's disk failed to note.
   std::optional<SetId> reached;
-  bool is_born_since = false;  ///< Whether `reached` was written in a folder of another birth.
+  std::optional<SetId> noted;   ///< See `Reached`.
+  bool has_same_stamp = false;  ///< As when `reached` was written.
   std::vector<SetId> manifests;
   std::vector<SetId> lists;
   std::vector<PieceId> pieces;
@@ -47,8 +48,8 @@ struct Inventory {
   /// Whether it has a manifest of that `Incarnation::run`.
   bool holds_run(std::uint64_t run) const;
   static auto fields(auto& s) {
-    return std::tie(s.owner, s.start, s.mark, s.reached, s.is_born_since, s.manifests, s.lists,
-                    s.pieces, s.vetoes, s.refusals, s.damaged, s.has_gate);
+    return std::tie(s.owner, s.start, s.mark, s.reached, s.noted, s.has_same_stamp, s.manifests,
+                    s.lists, s.pieces, s.vetoes, s.refusals, s.damaged, s.has_gate);
   }
 };
 
@@ -86,6 +87,10 @@ struct BranchFiles {
 /// Whether an order to delete still stands. A process that was stopped may have been replaced, and
 /// a successor that runs without this machine cannot fence its store. Any thread may ask.
 using Lease = std::function<bool()>;
+
+/// An empty file that never changes. No copy can have its change time, and a copy has its
+/// modification time only if it has kept those of all files.
+inline constexpr const char* kStampName = "stamp";
 
 enum class Sync : std::uint8_t { no, yes, with_name, last = with_name };
 

@@ -329,10 +329,16 @@ def test_a_chmod_does_not_make_a_folder_a_copy(tmp_path: Path) -> None:
     assert "is a copy" in start(WRITES, tmp_path, "links", 20, "new", code=64).stderr
     run(["chmod", "-R", "g+w", tmp_path / "out"])
     assert "of step 10" in start(WRITES, tmp_path, "out", 20, "new").stderr
+    run(["cp", "-a", tmp_path / "out", tmp_path / "torn"])
+    (tmp_path / "torn/frames/5").unlink()
+    shutil.rmtree(tmp_path / "out/frames")
+    run(["cp", "-aT", tmp_path / "torn", tmp_path / "out"])
+    assert "is a copy" in start(WRITES, tmp_path, "out", 30, "new", code=64).stderr
 
 
+@pytest.mark.parametrize("is_copied_back", [False, True])
 def test_a_folder_whose_disk_missed_the_last_saves_resumes_and_its_copy_does_not(
-        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_copied_back: bool) -> None:
     start(WRITES, tmp_path, "out", 10, "new")
     with monkeypatch.context() as full:
         preload(tmp_path, full, FULL_DISK.replace(".piece.", "/out/.sbx/").replace("WITHIN", "/")
@@ -340,4 +346,6 @@ def test_a_folder_whose_disk_missed_the_last_saves_resumes_and_its_copy_does_not
         start(WRITES, tmp_path, "out", 20, "new")
     run(["cp", "-a", tmp_path / "out", tmp_path / "copy"])
     assert "has gone on" in start(WRITES, tmp_path, "copy", 30, "new", code=64).stderr
-    assert "of step 20" in start(WRITES, tmp_path, "out", 30, "new").stderr
+    if is_copied_back:
+        run(["cp", "-aT", tmp_path / "copy", tmp_path / "out"])
+    assert " step 20" in start(WRITES, tmp_path, "out", 30, "new", code=64 * is_copied_back).stderr

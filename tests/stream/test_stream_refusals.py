@@ -177,9 +177,7 @@ def test_a_run_that_never_saved_starts_again_on_other_disks(
     assert (tmp_path / "log").read_text() == "xxx"
 
 
-@pytest.mark.parametrize("end, code", [("os._exit(70)", 0), ("del run, log", 64)])
-def test_only_a_run_that_was_killed_after_its_last_step_may_lose_its_file(
-        tmp_path: Path, end: str, code: int) -> None:
+def test_a_whole_file_is_kept_though_its_program_left_finish_out(tmp_path: Path) -> None:
     program = """
     with sbx.exit_on_error():
         run = open_run("out", steps=3, checkpoint_fingerprint="shot")
@@ -190,10 +188,10 @@ def test_only_a_run_that_was_killed_after_its_last_step_may_lose_its_file(
             log.append(run.steps_done(), words[0])
         comm.Barrier()
         exec(words[1])"""
-    start(program, tmp_path, "x", end, code=0 if code else 70)
+    start(program, tmp_path, "x", "MPI.Finalize(); os._exit(0)")
     shutil.rmtree(tmp_path / "stores")
-    start(program, tmp_path, "y", "run.finish()", code=code)
-    assert (tmp_path / "out/log").read_text() == ("xxx" if code else "yyy")
+    start(program, tmp_path, "y", "run.finish()", code=64)
+    assert (tmp_path / "out/log").read_text() == "xxx"
 
 
 def test_a_new_folder_does_not_follow_a_run_that_lacks_its_stream(tmp_path: Path) -> None:
@@ -211,8 +209,8 @@ def test_absolute_paths_that_end_alike_are_different_streams(tmp_path: Path) -> 
         run.solve(**count(u), after_step=lambda n: [logs[x].append(n, x) for x in logs],
                   last_step=int(words[2]))"""
     assert "already" in start(program, tmp_path, "twice", "uu", 2, code=64).stderr
-    start(program, tmp_path, "out", "uvw", 2)
+    start(program, tmp_path, "out", "uv.", 2)
     (tmp_path / "out").rename(tmp_path / "moved")
-    start(program, tmp_path, "moved", "wuv", 3)
-    for x in "uvw":
+    start(program, tmp_path, "moved", ".uv", 3)
+    for x in "uv.":
         assert (tmp_path / "moved" / x / "in/log").read_text() == 3 * x

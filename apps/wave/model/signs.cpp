@@ -372,21 +372,25 @@ std::optional<double> unit_of(const Variable& coordinate, const Variable& file) 
   }
   const auto name = coordinate.name();
   if (const auto unit = metres_in(name.substr(name.rfind('_') + 1))) return unit;
-  // Any attribute may state it, as "x (ft)" does. Two units are none that a spacing could have.
-  constexpr std::size_t kLongestLabel = 200;
   std::set<double> stated;
   for (const auto& [key, text] : coordinate.texts) {
-    std::istringstream words(text.size() <= kLongestLabel ? words_of(text) : "");
-    for (std::string word; words >> word;) {
-      if (const auto unit = metres_in(word)) stated.insert(*unit);
-    }
+    constexpr std::size_t kLongestLabel = 200;
+    const std::regex label(R"((?:.*[(\[] *([a-z_]+) *[)\]]|(?:.* in )?([a-z]+)) *)",
+                           std::regex::icase);
+    std::smatch match;
+    if (text.size() > kLongestLabel || !std::regex_match(text, match, label)) continue;
+    const auto unit = metres_in(match.str(1) + match.str(2));
+    if (unit) stated.insert(*unit);
+    if (!unit && match[1].matched && key == "long_name" && !matches(name, ".*line.*")) return NAN;
   }
-  if (!stated.empty()) return stated.size() == 1 ? *stated.begin() : NAN;
   for (const auto& [key, text] : file.texts) {
-    if (has_word(words_of(key), "units?") && metres_in(file.text(key)))
-      return metres_in(file.text(key));
+    const auto unit = metres_in(file.text(key));
+    if (!unit || !has_word(words_of(key), "units?")) continue;
+    stated.insert(*unit);
+    break;
   }
-  return {};
+  if (stated.empty()) return {};
+  return stated.size() == 1 ? *stated.begin() : NAN;
 }
 
 void refuse_signs(const FileModel& model, const Problem& problem, const Contents& contents,

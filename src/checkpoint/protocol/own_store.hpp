@@ -36,7 +36,8 @@ Task<> note_run_in_folders(const Cluster& cluster);
 
 /// Notes in the output folder that its bodies have come as far as `save`. That save's manifest must
 /// wait for this, so that a folder which is behind a checkpoint was not there for its steps.
-Task<> note_reached(const Cluster& cluster, SetId save);
+/// `noted` is this start's last save that the folder has taken.
+Task<> note_reached(const Cluster& cluster, SetId save, std::optional<SetId>& noted);
 
 /// Refuses a folder that may lack files of the steps before `newest`, as an old backup does.
 /// See journal/bugs/old-copy-skips-steps.md.

@@ -100,7 +100,7 @@ std::uint32_t version_of(const Roster& roster) {
 }
 
 std::uint32_t version_of(const Reached& note) {
-  return note.versions.empty() && note.born_ns == 0 ? 1 : 2;
+  return note.versions.empty() && note.born_ns == 0 && !note.noted ? 1 : 2;
 }
 
 std::uint32_t version_of(const auto& /*record*/) { return 1; }
@@ -117,6 +117,8 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
   } else if constexpr (std::derived_from<Record, Reached>) {
     if (version >= 2) visit(record.versions);
     if (version >= 2) visit(record.born_ns);
+    if (version >= 2) visit(record.youngest_ns);
+    if (version >= 2) visit(record.noted);
   } else if constexpr (std::derived_from<Record, Manifest>) {
     if (version >= 2) visit(record.series);
     if (version < 3) return;

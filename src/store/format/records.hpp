@@ -264,7 +264,10 @@ struct Reached {
   /// For each of those, the checksums that it had at the last saves which found it changed, the
   /// latest first. Empty for one that was not read. From format 2 on.
   std::vector<std::vector<std::uint64_t>> versions{};
-  std::int64_t born_ns = 0;  ///< Of the `.sbx` that it was made in, if known. From format 2 on.
+  /// The later birth of that `.sbx` and its stamp, if known. From format 2 on, as are the rest.
+  std::int64_t born_ns = 0;
+  std::int64_t youngest_ns = 0;  ///< The latest birth of a listed file.
+  std::optional<SetId> noted{};  ///< In a machine's store: this start's last that the folder took.
 
   static auto fields(auto& s) {
     return std::tie(s.save, s.stamp_modified_ns, s.stamp_changed_ns, s.files);

@@ -54,3 +54,5 @@ Tests that only gained cases, and the CMake lists, lose nothing.
 | --- | --- |
 | `Strips.RoundALoudField...` | It has the old fall and a louder one, and checks the step of the fall too. At 3300 it expects 0.9 of the noise to be spent, where 0.5 expected all: under the cap that is 0.88 |
 | `FftWithAFarRank.EndsEachLossyStep...` | The same 70 steps and limit, but with no cap. A real run has the cap, so its steps still wait for all ranks |
+
+A model that had written none of those four then judged them, by reading. The last three are as strict or stricter. The first is no full replacement, since nothing else tests that limit.

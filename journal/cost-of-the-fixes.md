@@ -34,3 +34,8 @@ That wait has not been timed on many machines. A first start with a member down 
 
 A model ran `sbx-wave` at a0708834 for 50,000 steps in float64, on a basin of 32^3 cells, with two machines and three spares. It killed three ranks and two nodes.
 The job sent 30 times fewer bytes than raw. Against an uncompressed run, the worst of ten states erred by 6.9e-4, at a tolerance of 1e-3 and an estimate of 9.4e-4. The traces erred by 8.8e-5.
+
+## Collectives in a start
+
+Opening a run with one FFT and restoring it takes 144 collectives on four ranks, where it took 127. The tests of earlier runs, of inputs and of slow machines each added some.
+The limit of `Collectives.OfAResumeAreBounded` rose with that, from 140 to 157. They were not timed on many machines.

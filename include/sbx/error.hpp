@@ -13,7 +13,7 @@ enum class Exit : int {
   promise_lost = 65,  ///< The run may be outside its tolerance. Never retried.
   fenced = 66,        ///< Another job took the store over. Never retried.
   halted = 70,        ///< A damaged block, a lost peer, failing disks. A restart may cure it.
-  run_again = 75,     ///< Stopped on request, with a checkpoint saved. Give the command again.
+  run_again = 75,     ///< Stopped on request, or a second pass is due. Give the command again.
 };
 
 /// Everything that sbx throws. The message names the cause and, where there is one, the fix.

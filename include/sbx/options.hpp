@@ -46,8 +46,8 @@ struct Options {
   Compress compress = Compress::automatic;
   /// A cap on each exchanged value's absolute error. 0 makes every block bit-exact.
   std::optional<double> block_bound{};
-  /// Encoding time for one exchange, after which blocks go raw. Default: under `automatic` the time
-  /// that raw bytes take on the link, and otherwise none.
+  /// Encoding time for one exchange, after which the rest is compressed less or not at all.
+  /// Default: under `automatic` the time that raw bytes take on the link, and otherwise none.
   std::optional<double> time_budget_s{};
   /// What this rank may spend on compression. Default: twice the protected state, or the four
   /// largest arrays that its plans send if that is more, and 5 MB besides.

@@ -34,7 +34,7 @@ const char* sbx_version(void);
 typedef enum sbx_status {
   SBX_OK = 0,
   SBX_BAD_INPUT = 64,    /* Wrong arguments, files or store. Never retried. */
-  SBX_PROMISE_LOST = 65, /* The run is outside its tolerance. Never retried. */
+  SBX_PROMISE_LOST = 65, /* The run may be outside its tolerance. Never retried. */
   SBX_FENCED = 66,       /* Another job took the store over. Never retried. */
   SBX_HALTED = 70,       /* A damaged block, a lost peer, failing disks. A restart may cure it. */
   SBX_RUN_AGAIN = 75     /* Stopped on request, or a second pass is due. Give the command again. */
@@ -447,7 +447,7 @@ typedef enum sbx_task {
 
 /* Which tasks a loop gets besides step and output. Start from `sbx_default_task_options()`. */
 typedef struct sbx_task_options {
-  int energy; /* Default: 1. Without it the loop is exact. */
+  int energy; /* Default: 1. Without it, only a block tolerance makes the loop lossy. */
   int report;
   int start;
   /* Unless it is negative, as by default, a step gets so many amplitudes in place of its number. */

@@ -22,7 +22,8 @@ class OpenStream;
 }
 
 /// After any failure, stop, second pass or repeat of the command, the file is the one that an
-/// unbroken run writes. Every call is collective. `step` counts the steps done, from 1.
+/// unbroken run writes, within the tolerance. Every call is collective. `step` counts the steps
+/// done, from 1.
 class SBX_EXPORT Stream {
  public:
   /// In place of a step. Every start gives its header before the run is restored, and its trailer

@@ -27,7 +27,7 @@ enum class Task : std::uint8_t {
 /// Which tasks a loop gets besides `step` and `output`. All but `receivers` are the same on every
 /// rank.
 struct TaskOptions {
-  bool energy = true;  ///< Without it the loop is exact.
+  bool energy = true;  ///< Without it, only a block tolerance makes the loop lossy.
   bool report = false;
   bool start = false;
   /// If it is set, a step gets so many amplitudes in place of its number, and needs no sweep.

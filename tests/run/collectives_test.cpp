@@ -52,7 +52,7 @@ TEST(Collectives, OfAPlanAreFewOnceTheLinkIsTimed) {
   EXPECT_LE(collectives, 4);
 }
 
-// They are 127, and up to ten more if the link's timing is disturbed.
+// They are 144, and up to ten more if the link's timing is disturbed.
 TEST(Collectives, OfAResumeAreBounded) {
   const Folder folder;
   for (const std::int64_t done : {0, 1}) {
@@ -64,7 +64,7 @@ TEST(Collectives, OfAResumeAreBounded) {
     const Fft<float> fft(run, {kGrid, {1, 1, 1}, slab(0)});
     run.protect(Field<float>{.name = "u", .values = u, .grid = kGrid, .box = slab(0)});
     EXPECT_EQ(run.restore(), done);
-    EXPECT_LE(collectives, 140);
+    EXPECT_LE(collectives, 157);
     run.end_step();
     run.finish();
   }

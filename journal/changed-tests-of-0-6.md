@@ -56,3 +56,20 @@ Tests that only gained cases, and the CMake lists, lose nothing.
 | `FftWithAFarRank.EndsEachLossyStep...` | The same 70 steps and limit, but with no cap. A real run has the cap, so its steps still wait for all ranks |
 
 A model that had written none of those four then judged them, by reading. The last three are as strict or stricter. The first is no full replacement, since nothing else tests that limit.
+
+## From 1315210a to 96fc7cce
+
+Another model judged these. It did not judge [the limit on collectives](cost-of-the-fixes.md#collectives-in-a-start).
+
+| Test | Verdict | Why |
+| --- | --- | --- |
+| test_provenance, `restart_compares_only_the_inputs` | As strict | A new text must still resume, with the exact sum. The old 365 mixed two inputs, which must now be refused |
+| test_handed_bytes, `stack_is_known_beside_a_header` | As strict | One refusal became the exact right answer, 180. The other three stay |
+| test_handed_bytes, `shots_that_count_from_0` | **Weaker** | db22f7de gave it `independent_shots`. Its sound program now gets 64 without that. The journal gives this cost. That the number is not taken for a stack is now tested there only with the word |
+| test_outlived_results, `stack_follows_the_first_of_many_shots` | Stricter | The same sum is due with no 70 first |
+| test_outlived_results, `outer_run_stands_for_its_inner_runs` | Another rule; acceptable | An added run now starts the last over. The repeated starts show that skipped inner runs do not |
+| test_outlived_results, `mere_doubt_starts_no_reader` (deleted) | Replaced | `erased_frames_are_made_again_in_the_start_that_needs_them` demands the right image in both loops. I found no test in tests/run of the refusal that remains, for erased frames of an independent run |
+| test_outlived_results, `window_does_not_start_over_by_itself` (deleted) | Replaced, as strict | `leader_starts_over_for_its_windows_images` demands both right images |
+| strip_test | Stricter on the whole | It adds two falls, with the same widths. The target of 0.9 is only for a new, fainter field. The steady 4400 lasts 32 steps, not 70 |
+| fft_test | Stricter | The old case keeps its steps and 1e-9. One is added |
+| `what_the_user_has_removed_stays_away` | Narrower, with cause | It no longer removes only a finished shot's archive. The rule for that is now the opposite, and the journal names its test and cost |

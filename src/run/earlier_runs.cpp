@@ -6,6 +6,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/environment.hpp"
 #include "run/problem_summary.hpp"
 #include "store/format/serial.hpp"
 
@@ -113,6 +114,10 @@ bool EarlierRuns::is_unsaved(std::uint64_t origin) {
     const Pass& pass = one.run.details.value().pass;
     return !one.saves && pass.run + static_cast<std::uint64_t>(pass.steps_given_up) == origin;
   });
+}
+
+bool are_all_independent(const comm::Communicator& comm) {
+  return comm.any(base::environment_text("SBX_INDEPENDENT_RUNS") == "1");
 }
 
 bool EarlierRuns::has_any_followed_a_change() {

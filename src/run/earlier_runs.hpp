@@ -104,4 +104,7 @@ class EarlierRuns {
   std::vector<std::uint64_t> skipped_;  ///< The passes that came before those.
 };
 
+/// By `SBX_INDEPENDENT_RUNS`. Collective.
+bool are_all_independent(const comm::Communicator& comm);
+
 }  // namespace sbx::run

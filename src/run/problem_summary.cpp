@@ -89,9 +89,8 @@ bool is_same_problem(const ProblemSummary& one, const ProblemSummary& other) {
   const auto has_slack = [](const Rough& sum) { return sum.slack > 0; };
   const bool is_lossy =
       std::ranges::any_of(one.rough, has_slack) || std::ranges::any_of(other.rough, has_slack);
-  // Exact results tell an edit from the last digits of another CPU, which a digest does not.
-  const bool goes_by_inputs = (is_lossy || one.rough.empty()) && one.boxes == other.boxes;
-  if (one.digest != other.digest || (goes_by_inputs && one.inputs != other.inputs)) return false;
+  if (one.digest != other.digest || (one.boxes == other.boxes && one.inputs != other.inputs))
+    return false;
   if (is_lossy) {
     return std::ranges::equal(one.rough, other.rough, [](const Rough& a, const Rough& b) {
       return std::abs(a.value - b.value) <= kLastDigits + a.slack + b.slack;

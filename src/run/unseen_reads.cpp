@@ -7,7 +7,6 @@
 #include <random>
 
 #include "base/checksum.hpp"
-#include "base/environment.hpp"
 #include "checkpoint/host/teams.hpp"
 #include "checkpoint/kept.hpp"
 #include "record/nodes.hpp"
@@ -21,10 +20,6 @@ namespace {
 std::uint64_t digest_of(const auto&... values) {
   const std::string text = (fmt::format("{} ", values) + ...);
   return base::checksum(std::as_bytes(std::span(text)));
-}
-
-bool are_all_independent(const comm::Communicator& comm) {
-  return comm.any(base::environment_text("SBX_INDEPENDENT_RUNS") == "1");
 }
 
 std::string may_have_used(const std::string& folder) {
@@ -254,7 +249,7 @@ auto Run::Impl::compare_earlier_runs(const std::optional<run::CheckRecord>& stor
       checkpoint::teams::word() == Teams::independent && leeway.job_ranks != comm::job_size();
   const bool is_other_shot =
       change->kind == other_folder || change->kind == added_run || change->folder.empty();
-  if ((is_other_shot && is_dealt_anew) || are_all_independent(comm_)) {
+  if ((is_other_shot && is_dealt_anew) || run::are_all_independent(comm_)) {
     checkpointer_.note_change();
     return {};
   }
@@ -267,7 +262,7 @@ auto Run::Impl::compare_earlier_runs(const std::optional<run::CheckRecord>& stor
   const bool may_repeat = is_replaced && !is_first_correction && !follows_new_noise();
   // The old steps may be meant to keep what they read, as one window of several.
   const bool may_be_window =
-      !earlier_runs_.first_change({.further_steps = true, .added_runs = bears_growth});
+      !earlier_runs_.first_change({.further_steps = true, .added_runs = true});
   const bool may_start_over =
       comm_.all(!may_repeat && !is_tied && !(lacks_input && change->kind == added_run) &&
                 !(is_continued && (takes_window || may_be_window || is_replaced)));
@@ -282,7 +277,7 @@ void Run::Impl::compare_late_runs() {
   earlier_runs_.find_late(comm_, open_.run(), pass_id(), leader().store_id_);
   const auto folder = steps_done() > 0 ? earlier_runs_.late_change(has_steps_left()) : std::nullopt;
   if (folder && comm_.any(may_hold_others_results()) && !checks_.is_own_restart()) {
-    if (!are_all_independent(comm_))
+    if (!run::are_all_independent(comm_))
       throw refusal(steps_done(), may_have_used(*folder), ", or begin it after that one's end");
     checkpointer_.note_change();
   }

@@ -182,3 +182,45 @@ def test_a_step_that_is_picked_from_a_series_follows_its_extension(tmp_path: Pat
     assert (v == int(words[0])).all()"""
     for steps in 2, 3:
         start(program, tmp_path, steps)
+
+
+def test_a_finished_stack_is_asked_if_it_grows_as_a_shot_is_added(tmp_path: Path) -> None:
+    program = STACK.replace("LOOP", LOOPS["solve"])
+    start(program, tmp_path, *"21")
+    assert "run.independent()" in start(program, tmp_path, *"415", code=64).stderr
+
+
+def test_a_reader_of_each_windows_newest_frame_does_not_start_over(tmp_path: Path) -> None:
+    program = """
+    steps, image = int(words[0]), np.zeros(u.shape)
+    with sbx.exit_on_error(), open_run("forward", steps) as forward:
+        forward.protect_field("u", u, *where)
+        frames = sbx.Series(forward, "frames", u.dtype, *where)
+        forward.solve(**count(u), after_step=lambda n: frames.append(n, u))
+        with open_run("sum", steps) as run:
+            words[1:] and run.independent()
+            run.protect_field("v", v, *where)
+            run.protect_image("image", image, *where)
+            run.solve(**count(v), after_step=lambda n: np.add(image, frames.read(steps), out=image))
+    assert np.allclose(image, 2 * sum(range(0, steps + 1, 2)), rtol=0.01)"""
+    start(program, tmp_path, 2)
+    assert "run.independent()" in start(program, tmp_path, 4, code=64).stderr
+    start(program, tmp_path, 4, "independent")
+
+
+def test_a_declared_input_of_a_run_with_no_folder_counts(tmp_path: Path) -> None:
+    program = """
+    weight, image = np.full(4, float(words[0])), np.zeros(u.shape)
+    store = os.environ.pop("SBX_STORE")
+    with sbx.exit_on_error(), sbx.Run(comm, steps=2, progress=False, compress="off") as run:
+        run.input("weight", weight)
+        run.protect_field("u", u, *where)
+        run.solve(**count(u), after_step=lambda n: None)
+    os.environ["SBX_STORE"] = store
+    with sbx.exit_on_error(), open_run("sum", 2) as run:
+        run.protect_field("v", v, *where)
+        run.protect_image("image", image, *where)
+        run.solve(**count(v), after_step=lambda n: np.add(image, weight[0], out=image))
+    assert (image == 2 * weight[0]).all()"""
+    for weight in 1, 5:
+        start(program, tmp_path, weight)

@@ -54,7 +54,8 @@ struct Wave {
     const Int plane = box.extent[0] * N;
     out.exchange(u, lines);
     for (Int i = 0; i < size; ++i)
-      bent[i] = (lines[(i + plane) % size] + lines[(i + size - plane) % size]) / 4 - 0.51 * lines[i];
+      bent[i] =
+          (lines[(i + plane) % size] + lines[(i + size - plane) % size]) / 4 - 0.51 * lines[i];
     back.exchange(bent, force);
   }
   void advance(double amplitude) {

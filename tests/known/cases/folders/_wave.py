@@ -1,6 +1,6 @@
 """Small runs of sbx-wave, on top of _jobs. Each rank is a machine."""
 from _jobs import *
-import numpy as np
+import numpy as np  # noqa: F401
 
 KEYS = dict(grid="[24, 16, 16]", spacing_m="[20.0, 20.0, 20.0]", dt_s=0.002, steps=120,
             model='{ kind = "uniform", speed_m_per_s = 2000 }', receivers_m="[[140.0, 100.0, 100.0], [333.0, 111.0, 52.0]]",

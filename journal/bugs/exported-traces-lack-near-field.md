@@ -17,7 +17,7 @@ Script: `exported_traces_lack_the_near_field`, written by the model that made ex
 
 A run also prepares the rest before its last save, unless a stop comes. Without that, a shot of 100 sources could never be exported: `finished_run_never_exports_traces`, by a model that tested the fix (folders).
 
-**Limit.** If a stopped run's saves have not sufficed to prepare the terms, the export of the traces is refused, and names the trace files. A finished store of 0.5 has no terms, and gives its samples as that release did. That is the open bug `export_of_0_5_lacks_near_field`.
+**Limit.** If a stopped run's saves have not sufficed to prepare the terms, the export of the traces is refused, and names the trace files. A finished store of 0.5 [has no terms](finished-run-never-got-its-terms.md).
 Snapshots stay the grid's own state, since a point source's field has no value on a grid.
 
 **Cost.** Rank 0 passes once over a table of all receivers for each saved step. It was not timed apart.

@@ -2,6 +2,8 @@
 import shutil
 from pathlib import Path
 
+import numpy as np
+
 from tests.release.stopped.make import HERE, wave
 from tests.support.mpirun import BUILD, needs_open_mpi, run
 
@@ -23,3 +25,18 @@ def test_a_new_folder_goes_on_from_an_exact_run_of_0_3(tmp_path: Path) -> None:
                   tmp_path / "stores", "--", BUILD / "bin/sbx-wave", HERE.parent / "exact.toml",
                   "--out", tmp_path / "new"])
     assert "resuming from the checkpoint of step 100" in result.stdout + result.stderr
+
+
+def test_a_finished_run_of_0_5_gets_its_near_field_into_the_store(tmp_path: Path) -> None:
+    shutil.unpack_archive(HERE.parent / "shallow-0.5.tar.xz", tmp_path)
+    out, exported = tmp_path / "out", tmp_path / "exported.npy"
+    manifests = []
+    for _ in range(2):
+        result = run(["env", "SBX_MACHINE=m0", BUILD / "bin/sbx-wave",
+                      HERE.parent / "shallow.toml", "--out", out, "--set", "steps=25"])
+        assert "resuming from the checkpoint of step 25" in result.stderr
+        run([BUILD / "bin/sbx", "export", out, "--item", "traces", "-o", exported])
+        written = np.load(out / "traces.npy")
+        assert np.linalg.norm(np.load(exported) - written) < 1e-6 * np.linalg.norm(written)
+        manifests.append({path.name for path in out.rglob("*.manifest")})
+    assert manifests[1] <= manifests[0]

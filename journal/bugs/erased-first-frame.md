@@ -19,4 +19,4 @@ A model that wrote programs from the manual found two more. Both now leave the s
 | `second_pass_loses_first_kept_array` | The body had replaced an array from before the first step, and a store has one version of each | `test_a_first_array_that_it_has_updated_takes_a_new_start` |
 | `upgraded_second_pass_drops_first_frame` | A store of 0.5 does not say which frames came first, so only frame 0 was spared | `test_a_second_pass_begins_in_a_start_that_stores_its_first_frames` |
 
-A series of 0.5 that has a frame 0 is taken to have no other first frame.
+That goes for [a series of 0.5 that has a frame 0](first-frames-beside-frame-0.md) too.

@@ -1,0 +1,28 @@
+"""Stores two frames before its first step: two_frames.py FOLDER COMPRESS."""
+import sys
+from pathlib import Path
+
+import numpy as np
+from mpi4py import MPI
+
+import sbx
+
+comm = MPI.COMM_WORLD
+u = np.random.default_rng(comm.rank).normal(size=(6, 4, 4))
+where = (12, 4, 4), ((6 * comm.rank, 0, 0), u.shape)
+with sbx.exit_on_error(), sbx.Run(
+        comm, steps=100, compress="off" if sys.argv[2] == "off" else "always", progress=False,
+        checkpoint_folder=Path(sys.argv[1])) as run:
+    plan = run.plan_alltoallv(u.dtype, comm, [48, 48], [0, 48], [48, 48], [0, 48])
+    run.protect_field("u", u, *where)
+    run.no_inputs()
+    movie = sbx.Series(run, "movie", u.dtype, *where)
+    if run.begin(advance=lambda _: plan.exchange(u.copy(), u),
+                 energy=lambda: float(np.sum(u * u))) == 0:
+        movie.append(0, 0 * u)
+        movie.append(1, u)
+    while run.step() or not run.audit():
+        if run.steps_done() == 100:
+            movie.append(2, u)
+    run.finish()
+    assert movie.steps == [0, 1, 2]

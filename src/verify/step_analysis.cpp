@@ -427,8 +427,11 @@ class StepAnalysis {
     for (std::size_t kind = 0; kind < answers.size(); ++kind) {
       const std::int64_t now = sweep.kinds()[kind];
       if (now < steps || !lasts.contains(now)) continue;
-      const std::uint64_t digest = digest_of(now);
-      if (trial_->subject().comm->all(digest_of(lasts[now]) == digest)) continue;
+      // Only of linear steps does one probe tell what another gets.
+      if (linear_) {
+        const std::uint64_t digest = digest_of(now);
+        if (trial_->subject().comm->all(digest_of(lasts[now]) == digest)) continue;
+      }
       answers[kind] = checks_.projection_of(checks_.answer(lasts[now], amplitude));
       has_others = true;
     }

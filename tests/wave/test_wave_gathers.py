@@ -171,3 +171,38 @@ def test_a_shot_with_a_file_cut_short_is_not_skipped(tmp_path: Path, name: str) 
     file.write_bytes(whole[:20])
     solve(run, tmp_path / "out", [1])
     assert file.read_bytes() == whole
+
+
+@pytest.mark.parametrize("precision", ["float32", "float64"])
+def test_exact_energies_have_the_same_bits_on_any_boxes(tmp_path: Path, precision: str) -> None:
+    run = write_run(tmp_path, small_shot(precision=precision, checkpoint_every_s=600))
+    solve(run, tmp_path / "parts", [3], steps=60)
+    outs = [solve(run, tmp_path / "one", [1]), solve(run, tmp_path / "parts", [2]),
+            solve(run, tmp_path / "pencils", [4], layout="pencils", compress="lossless")]
+    assert len({(out / "energy.csv").read_text() for out in outs}) == 1
+
+
+@pytest.mark.parametrize("every_s", [0, 600])
+def test_an_exact_rerun_may_drop_the_series(tmp_path: Path, every_s: int) -> None:
+    run = write_run(tmp_path, small_shot(grid=[48, 15, 20], receivers_m=[]))
+    out = solve(run, tmp_path / "out", [1, 1], compress="always", checkpoint_every_s=600,
+                snapshot_bound=0, snapshot_every_steps=50)
+    assert summary(out)["error_estimate"] > 0
+    solve(run, out, [1, 1], steps=150, checkpoint_every_s=every_s)
+    assert exact_outputs(out) == exact_outputs(solve(run, tmp_path / "exact", [1], steps=150))
+
+
+def test_a_run_whose_loud_sources_cancel_can_be_extended(tmp_path: Path) -> None:
+    keys = small_shot(
+        grid=[61, 17, 13], spacing_m=[10.0] * 3, dt_s=0.0032431111495399537, receivers_m=[],
+        positions="nearest", compress="auto", checkpoint_every_s=600,
+        sources=[{"position_m": [x, 90, 40], "peak_hz": 2.0556392794654466,
+                  "delay_s": 0.7297000086464897, "amplitude": amplitude}
+                 for x, amplitude in [(300, 1e16), (304, -1e16)]])
+    del keys["boundary"]
+    run = write_run(tmp_path, keys)
+    speeds = np.full((61, 17, 13), 340, "f4")
+    speeds[30:] = 1020
+    np.save(tmp_path / "vp.npy", speeds)
+    for first, steps in (0, 140), (140, 200), (200, 300):
+        assert summary(solve(run, tmp_path / "out", [1, 1], steps=steps))["first_step"] == first

@@ -1,5 +1,7 @@
 #include "physics/exact_sum.hpp"
 
+#include <algorithm>
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -12,12 +14,28 @@ void ExactSum::add(double term) {
     ++digits_[kDigits];
     return;
   }
-  if (term == 0) return;
-  int digit = (std::ilogb(term) - kLeastExponent) / kDigitBits;
-  for (double rest = std::ldexp(term, -kLeastExponent - digit * kDigitBits); rest != 0; --digit) {
-    const double whole = std::trunc(rest);
-    digits_.at(digit) += static_cast<std::int64_t>(whole);
-    rest = (rest - whole) * (std::int64_t{1} << kDigitBits);
+  constexpr int kFractionBits = 52;
+  constexpr int kBias = 1023 + kFractionBits;
+  constexpr std::uint64_t kOne = std::uint64_t{1} << kFractionBits;
+  const auto bits = std::bit_cast<std::uint64_t>(std::abs(term));
+  const auto exponent = static_cast<int>(bits >> kFractionBits);
+  const std::uint64_t whole = bits % kOne + (exponent > 0 ? kOne : 0);
+  const int place = std::max(exponent, 1) - kBias - kLeastExponent;
+  const int shift = place % kDigitBits;
+  const std::uint64_t high = whole >> (kDigitBits - shift);
+  const std::int64_t sign = std::signbit(term) ? -1 : 1;
+  const auto digits = std::span(digits_).subspan(place / kDigitBits);
+  digits[0] += sign * static_cast<std::uint32_t>(whole << shift);
+  digits[1] += sign * static_cast<std::uint32_t>(high);
+  digits[2] += sign * static_cast<std::uint32_t>(high >> kDigitBits);
+}
+
+// Each digit ends in [-2^31, 2^31), so a sum has just one form.
+void ExactSum::carry() {
+  for (int digit = 0; digit + 1 < kDigits; ++digit) {
+    const auto over = (digits_.at(digit) + (std::int64_t{1} << (kDigitBits - 1))) >> kDigitBits;
+    digits_.at(digit) -= over << kDigitBits;
+    digits_.at(digit + 1) += over;
   }
 }
 
@@ -28,10 +46,26 @@ void ExactSum::start() {
 }
 
 double ExactSum::finish() {
+  wait();
+  return take();
+}
+
+double ExactSum::total() {
+  carry();
+  start();
+  wait();
+  carry();
+  return take();
+}
+
+void ExactSum::wait() {
   // NOLINTNEXTLINE(clang-analyzer-optin.mpi.MPI-Checker): `start` makes the request.
   MPI_Wait(&request_, MPI_STATUS_IGNORE);
-  auto digits = std::exchange(digits_, {});
-  require_undamaged(digits.back() == linear_seal(std::span(digits).first(kDigits + 1)));
+  require_undamaged(digits_.back() == linear_seal(std::span(digits_).first(kDigits + 1)));
+}
+
+double ExactSum::take() {
+  const auto digits = std::exchange(digits_, {});
   if (digits[kDigits] != 0) return NAN;
   double sum = 0;
   for (int digit = kDigits - 1; digit >= 0; --digit)

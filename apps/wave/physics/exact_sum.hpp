@@ -22,8 +22,16 @@ class ExactSum {
   void start();
   /// Waits for the sum, and begins a new one. It is NaN if any term was not finite.
   double finish();
+  /// As those two, for up to 2^31 terms on each rank. Its last bit may differ from theirs.
+  double total();
+  /// Begins a new sum.
+  void clear() { digits_ = {}; }
 
  private:
+  void carry();
+  void wait();
+  double take();
+
   static constexpr int kDigitBits = 32;
   static constexpr int kLeastExponent = -1152;
   static constexpr int kDigits = 70;

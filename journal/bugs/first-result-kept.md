@@ -16,6 +16,7 @@ and then once more with copies alone. The count is by plan, so the ranks agree w
 | First calls deliver NaN, which shows if it is kept | Sound programs abort on NaN, or index by what they receive |
 
 **What is left.** If the pattern takes a use that earlier steps have made, as when it goes ahead of the field through the field's own plan, its first result is still a copy. Such a step reads undeclared memory that has changed, which the client's word rules out.
+That is [an open bug](first-result-by-the-fields-plan.md).
 
 **Tests.** `test_a_first_result_that_a_step_keeps_is_real`, `test_it_is_real_after_a_resume_with_no_sweep` and `test_a_validated_step_that_has_kept_a_copy_is_refused`.
 

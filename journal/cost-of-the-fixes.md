@@ -14,7 +14,7 @@
 | Error, as a share of its limit | 0.84 | 0.67 |
 
 That is all the fixes together. [The sum of steps](summing-every-step.md) and [exact positions](exact-positions-by-default.md) have their own figures, from a busy host.
-Both commits pass the memory factor of 1.5 on these small ranks. `lab_pencils` has not been timed.
+Both commits pass the memory factor of 1.5 on these small ranks.
 
 ## After the later fixes
 
@@ -29,6 +29,22 @@ The same benchmark, three turns each. Since a0708834, each lossy use waits for t
 | Error, as a share of its limit | 0.84 | 0.67 |
 
 That wait has not been timed on many machines. A first start with a member down now waits 120 s, where it waited 20.
+
+## The lab's shape
+
+`python3 -m bench lab --workloads lab_pencils --rates 25 --sides sbx --repeats 1`, in turns on a quiet host.
+
+| | cd5871bb | 1d5c459d |
+| --- | --- | --- |
+| Mean of all steps, ms | 122, 122, 124 | 216, 239, 219 |
+| Raw step, ms | 2,301, 2,351, 2,326 | 2,275, 1,868, 2,699 |
+| p99 step, ms | 1,224, 1,200, 1,191 | 3,883, 3,599, 3,853 |
+| Bits a value | 0.67 | 0.62 |
+| Memory over raw's | 1.49, 1.50, 1.50 | 1.44, 1.53, 1.45 |
+| Error, as a share of its limit | 0.78 | 0.61 |
+
+The window has 120 steps, with one save and one look. The p99 says that a second step of it now takes seconds. We did not find which, nor time the plain steps apart.
+At the same two commits `low_contrast` took 5.90 to 7.09 ms and 9.45 to 10.0 ms, with 0.79 bits on both sides. Its memory was 1.60 to 1.65 and 1.61 to 1.63 times raw's.
 
 ## A long run with faults
 

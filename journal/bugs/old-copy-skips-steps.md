@@ -59,4 +59,4 @@ Take a sound job that is killed just after a save, and after its next body has p
 A copy that has lost its times is refused if a file has one of the earlier ones. That mends the script, and `test_a_copy_that_took_its_files_before_the_last_save_is_refused` tests it.
 A file that was copied in a state which no save saw still passes. To refuse every file that differs would refuse a `cp -r` of any job that was killed, or that writes its result after its last save.
 Each save reads up to 16 MiB of new or grown files, and 256 MiB of overwritten ones. The time was not measured.
-A model that tested this (archives) wrote that sound job, `copy_refused_for_a_status_file`. Its refusal stays, as the lesser harm.
+A model that tested this (archives) wrote that sound job, `copy_refused_for_a_status_file`. [The original now vouches for it](copy-refused-for-a-status-file.md).

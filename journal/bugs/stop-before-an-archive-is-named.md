@@ -16,3 +16,14 @@ A model that tested this (outages) found two faults. With no limit, a job with n
 **Test.** `test_an_early_stop_waits_to_hear_of_a_new_archive`, under both launchers, and `test_a_job_that_opens_no_run_still_stops`.
 
 **Cost.** A resumed job with no archive that is stopped while it reads its model takes up to 60 s longer to stop. So does any on several hosts under `sbx supervise`. A node reads its store's rosters as it starts.
+
+## Open
+
+Script: `stop_before_a_first_archive`. Take two programs that call nothing of sbx until the patience has run out, of which one then names an archive. Up to that time the launcher sees the same of both, so it must do the same.
+
+| It could | For the job with no archive |
+| --- | --- |
+| Wait on | It cannot be stopped. That was built first, and failed `stop_unheard_without_any_archive` |
+| Give 70 | A sound stop fails, against the promise that SIGTERM gives 75 (`test_a_job_that_opens_no_run_still_stops`) |
+
+So the program must speak first, by `assign_archives`, or the patience must cover its reading. `sbx-wave` does speak first for a survey, but not for a single run.

@@ -18,8 +18,19 @@ It had no script. A model found it by reading the code, and the tests below repr
 The model that found that (outages) also lost a team's shot in three more ways (`stop_75_misses_idle_machines_still`): its archive came late, or was purged, or its folder lay beside no known one.
 So as a job with teams ends, each of its stores now gets a list of the runs on the other machines. The same test reads it, and looks for the names of all pieces.
 
-**What is left.** A folder that is not shared shows no mark. A run whose job had no store in common with this one leaves the same files as a job array's neighbour, so it needs `assign_archives`, and must have ended. A killed job writes no list, so those three ways remain for its shots. Rot is not seen, since only a piece's holders read it.
+**What is left.** A run whose job had no store in common with this one leaves the same files as a job array's neighbour, so it needs `assign_archives`, and must have ended. A killed job writes no list, so those three ways remain for its shots. Rot is not seen, since only a piece's holders read it.
 
 **Test.** `test_a_stop_knows_of_a_result_on_machines_with_no_ranks`, `test_and_of_a_team_that_was_cut_short_there` and `test_and_of_a_teams_result_whose_archive_is_new_or_purged`.
 
 **Cost.** If those machines are gone for good, a survey's stops give 70 until its user deletes the note, which the message names. A team's run writes one more small file, and `join_job` gathers the machines' names and, at the end, their runs.
+
+## A folder that is not shared, or was moved
+
+A note whose folder showed no mark was passed over, so doubt counted as good news. A note now has the run's last save, which stands in for the mark. A store's list says if that machine could never see the note, so that its absence does not pass for the user's word.
+The tests are `test_and_of_a_teams_result_whose_folder_is_not_shared` and `test_and_of_one_whose_folder_was_moved`.
+As on machines with ranks, to remove the folder of an unarchived result no longer gives it up. The message names the file that does.
+
+## Open
+
+Script: `stop_misses_other_machines_shot`. Two jobs with no machine in common take a shot each, in folders side by side, with no `assign_archives`. Two tasks of a job array run the same commands and leave the same files, and there one's debt must not fail the other's stop. To count such notes was built, and failed for that reason (see the table). Only the user knows which disks will be wiped, and says so by `--members` or `assign_archives`.
+A team that is killed with its folder on its own disks leaves nothing that another machine can read. No fix was built for that.

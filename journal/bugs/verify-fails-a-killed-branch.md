@@ -6,4 +6,8 @@ Script: `verify_fails_a_killed_branch`, found by a model that tested the fixes o
 
 **Cause, by reading.** The half-made branch stays in the stores once its folder has moved on.
 
-**Open.** No fix has been tried.
+**Fix.** The tools no longer take a branch for a run if no start has begun in it: on no machine has it a log, a folder, an owner in `tenants` or a piece of its own. It holds only links to its original's pieces.
+
+**Test.** `test_a_branch_that_never_began_is_no_run`.
+
+**What is left.** Nothing deletes those links, so they can hold the room of one checkpoint.

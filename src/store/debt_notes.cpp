@@ -73,8 +73,9 @@ class Debts {
                              : Path(note.archive);
     if (archive.empty()) return false;
     const auto mark = Store(*files_, folder / kOutStoreName).inventory().mark;
-    if (!mark || mark->saved.incarnation.run() != note.run) return false;
-    const SetId& id = mark->saved;
+    // The folder may have been moved, or lie on a disk of those machines.
+    if (mark ? mark->saved.incarnation.run() != note.run : !note.saved) return false;
+    const SetId id = mark ? mark->saved : note.saved.value();
     if (has(note.archive, folder, id, note.was_archived) ||
         (archive != note.archive && has(archive, folder, id, note.was_archived))) {
       return true;
@@ -136,7 +137,11 @@ void list_runs_elsewhere(const Path& store, const std::vector<NotedRun>& runs) t
   for (const NotedRun& run : runs) folders.insert(run.folder);
   std::vector<NotedRun> all = read_list(*files, store);
   std::erase_if(all, [&](const NotedRun& run) { return folders.contains(run.folder); });
-  all.insert(all.end(), runs.begin(), runs.end());
+  for (const NotedRun& run : runs) {
+    std::error_code ignored;
+    all.emplace_back(run).is_out_of_sight =
+        run.note.has_ended && !std::filesystem::exists(note_of(run.folder), ignored);
+  }
   const Path draft = store / fmt::format("{}.draft", kListName);
   std::filesystem::create_directories(store);
   std::filesystem::remove(draft);
@@ -170,9 +175,9 @@ std::vector<base::RunFinding> debts_of_absent(FileSystem& files, const std::set<
       remove_note(folder);
   }
   for (const Path& store : stores) {
-    for (const auto& [folder, note] : read_list(files, store)) {
+    for (const auto& [folder, note, is_out_of_sight] : read_list(files, store)) {
       if (debts.absent_machine(note).empty()) continue;
-      if (note.was_archived || note.archive.empty()) {
+      if (note.was_archived || note.archive.empty() || is_out_of_sight) {
         debts.test(folder, note, (store / kListName).string() + " on each machine");
       } else if (files.status_of(note_of(folder))) {
         debts.test(folder, note, note_of(folder));

@@ -17,15 +17,18 @@ struct DebtNote {
   bool has_ended = false;
   bool was_archived = false;
   std::vector<std::uint64_t> job_stores;  ///< The `store_key` of each that its job had.
+  std::optional<SetId> saved{};           ///< Its last save, once it has finished or stopped.
   static auto fields(auto& s) {
-    return std::tie(s.run, s.archive, s.machines, s.has_ended, s.was_archived, s.job_stores);
+    return std::tie(s.run, s.archive, s.machines, s.has_ended, s.was_archived, s.job_stores,
+                    s.saved);
   }
 };
 
 struct NotedRun {
   std::string folder;
   DebtNote note;
-  static auto fields(auto& s) { return std::tie(s.folder, s.note); }
+  bool is_out_of_sight = false;  ///< This machine has never seen the note beside that folder.
+  static auto fields(auto& s) { return std::tie(s.folder, s.note, s.is_out_of_sight); }
 };
 
 struct RunPlaces {

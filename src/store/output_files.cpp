@@ -59,6 +59,7 @@ void put_stamped(const Store& out, Reached note, std::uint64_t nonce) {
   note.stamp_modified_ns = stamp.modified_ns;
   note.stamp_changed_ns = stamp.changed_ns;
   note.born_ns = birth_of(out);
+  note.folder = out.root().parent_path();
   for (const Reached::File& file : note.files) {
     note.youngest_ns =
         std::max(note.youngest_ns, out.files().birth_of(out.root().parent_path() / file.name));
@@ -125,6 +126,25 @@ void add_versions(const Store& out, Reached& note) {
   }
 }
 
+/// Whether the folder that was listed has since been given the same bytes, and no further save.
+bool is_as_in_original(const Store& copy, const Reached& note, const Reached::File& listed) try {
+  if (note.folder.empty()) return false;
+  FileSystem& files = copy.files();
+  const Store original(files, Path(note.folder) / kOutStoreName);
+  if (stamp_of(original).changed_ns != note.stamp_changed_ns) return false;
+  const Path own = copy.root().parent_path() / listed.name;
+  const Path theirs = Path(note.folder) / listed.name;
+  const auto here = files.status_of(own);
+  const auto there = files.status_of(theirs);
+  if (!here || !there || here->size != there->size || there->modified_ns < listed.modified_ns)
+    return false;
+  const Versions found = version_of(files, own, here->size);
+  return !found.empty() && found == version_of(files, theirs, there->size) &&
+         last_list(original).save == note.save;
+} catch (const std::system_error&) {
+  return false;
+}
+
 std::string note_name(std::uint64_t run) { return fmt::format("run-{:08x}", run >> 32); }
 
 }  // namespace
@@ -159,7 +179,8 @@ std::string stale_output_file(const Store& out) {
     if (!found && is_same_folder) continue;
     if (!found || found->modified_ns < listed.modified_ns - slack_ns) return listed.name;
     const bool is_rewritten = shift_ns == 0 && found->modified_ns > listed.modified_ns;
-    if (found->size < listed.size && !is_rewritten) return listed.name;
+    if (found->size < listed.size && !is_rewritten && !is_as_in_original(out, *note, listed))
+      return listed.name;
   }
   // In a copy that has lost the times, only its bytes can show that a file is an earlier one.
   for (std::size_t i = 0; shift_ns >= kMostRoundedUp_ns && i < note->versions.size(); ++i) {
@@ -168,7 +189,9 @@ std::string stale_output_file(const Store& out) {
     const Path file = out.root().parent_path() / note->files[i].name;
     const auto size = out.files().status_of(file).value_or(FileSystem::Status{}).size;
     for (const std::uint64_t found : version_of(out.files(), file, size)) {
-      if (std::count(versions.begin() + 1, versions.end(), found) > 0) return note->files[i].name;
+      if (std::count(versions.begin() + 1, versions.end(), found) > 0 &&
+          !is_as_in_original(out, *note, note->files[i]))
+        return note->files[i].name;
     }
   }
   return "";

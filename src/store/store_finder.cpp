@@ -186,6 +186,19 @@ Path place_apart(const Path& folder, std::uint64_t run) {
   return own_place(folder).string() + ending_of(run);
 }
 
+Path base_of(const Path& store) {
+  return store.parent_path().filename() == kRunsFolder ? store.parent_path().parent_path() : store;
+}
+
+bool name_leads_to(FileSystem& files, const Path& folder, const Path& store) {
+  return place_of(files, base_of(store), folder) == store.lexically_relative(base_of(store));
+}
+
+bool is_unadopted_branch(FileSystem& files, const Path& store, std::uint64_t run) {
+  const Path base = base_of(store);
+  return Register(files, base).is_unadopted_branch(store.lexically_relative(base), run);
+}
+
 std::optional<Path> StoreFinder::find(FileSystem& files) {
   if (!folder_) return kItself;
   // As it is spelled first: 0.3 went by that, and it needs no look at the folder's own disk.

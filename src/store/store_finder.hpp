@@ -46,6 +46,13 @@ struct RunStore {
 /// Where a run that was in `folder` goes, on a machine that has no store for it.
 Path place_apart(const Path& folder, std::uint64_t run);
 
+/// The machine's store that a run's lies in, or is.
+Path base_of(const Path& store);
+/// Whether a start in `folder` comes to this run's store, if no mark leads it elsewhere.
+bool name_leads_to(FileSystem& files, const Path& folder, const Path& store);
+/// Whether the store was made for a branch that no folder has adopted.
+bool is_unadopted_branch(FileSystem& files, const Path& store, std::uint64_t run);
+
 /// Finds one run's store. Every call blocks on the disk.
 class StoreFinder {
  public:

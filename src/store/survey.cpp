@@ -328,6 +328,25 @@ Path lost_archive(const Group& group, const std::vector<Path>& searched) {
                                                                                     : Path();
 }
 
+/// A start was killed as it made this branch. It has only links to its original's pieces.
+bool has_never_begun(FileSystem& files, const Group& group) {
+  return std::ranges::all_of(group, [&](const Found& store) {
+    const std::uint64_t run = store.owner.run();
+    return !store.role && !store.writers.contains(run) &&
+           is_unadopted_branch(files, store.root, run);
+  });
+}
+
+/// Whether a machine that has both runs has given the folders of `earlier` to `later`.
+bool has_handed_over(const StoredRun& earlier, const StoredRun& later) {
+  const auto files = posix_file_system();
+  return !earlier.folders.empty() && std::ranges::any_of(later.stores, [&](const Path& store) {
+    const auto leads_here = [&](const Path& name) { return name_leads_to(*files, name, store); };
+    return std::ranges::count(earlier.stores, base_of(store), base_of) > 0 &&
+           std::ranges::all_of(earlier.folders, leads_here);
+  });
+}
+
 std::string names_of(const std::vector<StoredRun>& runs) {
   constexpr std::size_t kMostShown = 8;
   std::vector<std::string> names;
@@ -366,6 +385,7 @@ Survey::Survey(const std::vector<Path>& paths, const char* marker, SetAside asid
   Group stores;
   for (const Path& root : roots) stores.push_back(examine(*files, root));
   for (Group& group : group_by_id(stores)) {
+    if (has_never_begun(*files, group)) continue;
     const Path archive = lost_archive(group, paths);
     for (const Group& part : split_copies(std::move(group))) {
       StoredRun& run = runs_.emplace_back();
@@ -458,6 +478,12 @@ std::vector<StoredRun> Survey::select_with_copies(const Path& folder) const {
 StoredRun Survey::only(const Path& folder) const {
   auto found = select(folder);
   if (found.size() == 1) return std::move(found.front());
+  for (const StoredRun& run : found) {
+    const auto came_before = [&](const StoredRun& other) {
+      return &other == &run || (has_handed_over(other, run) && !has_handed_over(run, other));
+    };
+    if (!folder.empty() && std::ranges::all_of(found, came_before)) return run;
+  }
   // A trial that went on from a run's archive is behind that run, and a restart would ignore it.
   const auto furthest = std::ranges::max_element(found, {}, &StoredRun::reach);
   // But of two bare archives, either may be the one that is wanted.

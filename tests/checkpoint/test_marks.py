@@ -273,6 +273,25 @@ def test_a_copy_that_took_its_files_before_the_last_save_is_refused(
     assert "of step 20" in start(WRITES, tmp_path, "whole", 30, *how.split()).stderr
 
 
+@pytest.mark.parametrize("phases", ["ebb low", "ebb flood"])
+def test_a_copy_may_have_what_its_original_wrote_after_the_last_save(
+        tmp_path: Path, phases: str) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run(words[0], compress="lossless") as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u), last_step=int(words[1]),
+                  after_step=lambda n: comm.rank or Path(words[0], "phase").write_text(words[2]))"""
+    first, second = phases.split()
+    start(program, tmp_path, "out", 10, first)
+    start(program, tmp_path, "out", 20, second)
+    run(["cp", "-r", tmp_path / "out", tmp_path / "torn"])
+    (tmp_path / "torn/phase").write_text(first)
+    assert "SBX_ACCEPT_GAP" in start(program, tmp_path, "torn", 30, first, code=64).stderr
+    (tmp_path / "out/phase").write_text(first)  # As a job would that is killed before it saves.
+    run(["cp", "-r", tmp_path / "out", tmp_path / "whole"])
+    assert "of step 20" in start(program, tmp_path, "whole", 30, first).stderr
+
+
 def test_files_may_be_removed_from_a_folder_that_was_whole(tmp_path: Path) -> None:
     start(WRITES, tmp_path, "out", 10, "new")
     run(["tar", "-C", tmp_path / "out", "-cf", tmp_path / "out.tar", "."])

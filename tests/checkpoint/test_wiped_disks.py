@@ -384,6 +384,44 @@ def test_and_of_a_team_that_was_cut_short_there(tmp_path: Path, fault: str, code
         start(SHOTS, tmp_path, "last", code=75)
 
 
+@pytest.mark.parametrize("fault", ["blocked", "purged"])
+def test_and_of_a_teams_result_whose_folder_is_not_shared(tmp_path: Path, fault: str) -> None:
+    # Through this link each rank sees a disk of its own.
+    (tmp_path / "local").symlink_to("/proc/self/fd/99")
+    team = """
+    os.makedirs(f"disk{comm.rank}", exist_ok=True)
+    os.dup2(os.open(f"disk{comm.rank}", os.O_RDONLY), 99)""" + SECOND_TEAM
+    words = "local/shot", 20, -1, "checkpoint_archive=archive"
+    start(team, tmp_path, "local/shot", 10, -1, machines=4)
+    if fault == "blocked":
+        (tmp_path / "archive").touch()
+    start(team, tmp_path, *words, machines=4)
+    max(tmp_path.glob("archive" if fault == "blocked" else "archive/**/*.piece")).unlink()
+    assert "shot is not archived" in start(SHOTS, tmp_path, "last", code=70).stderr
+    start(team, tmp_path, *words, machines=4)
+    start(SHOTS, tmp_path, "last", code=75)
+
+
+def test_and_of_one_whose_folder_was_moved(tmp_path: Path) -> None:
+    start(SECOND_TEAM, tmp_path, "shot", 10, -1, machines=4)
+    (tmp_path / "archive").touch()
+    start(SECOND_TEAM, tmp_path, "shot", 20, -1, "checkpoint_archive=archive", machines=4)
+    (tmp_path / "shot").rename(tmp_path / "done")
+    said = start(SHOTS, tmp_path, "last", code=70).stderr
+    os.unlink(said.split("delete ")[1].split(")")[0])
+    start(SHOTS, tmp_path, "last", code=75)
+
+
+def test_a_purge_of_a_folder_and_its_archive_gives_no_run_up(tmp_path: Path) -> None:
+    start(SHOTS, tmp_path, "first", "dropped")
+    for folder in "archives", "first", "dropped":
+        for file in filter(Path.is_file, list((tmp_path / folder).rglob("*"))):
+            file.unlink()
+    start(SHOTS, tmp_path, "last", code=75)
+    for archive, step in ("archives/first", 20), ("archives/dropped", 10):
+        assert exported(tmp_path, archive, stores=archive).min() == step
+
+
 def test_an_archive_that_nothing_names_is_found_beside_the_jobs_own(tmp_path: Path) -> None:
     start(SHOTS, tmp_path, "first")
     shutil.rmtree(tmp_path / "first")

@@ -119,6 +119,7 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
     if (version >= 2) visit(record.born_ns);
     if (version >= 2) visit(record.youngest_ns);
     if (version >= 2) visit(record.noted);
+    if (version >= 2) visit(record.folder);
   } else if constexpr (std::derived_from<Record, Manifest>) {
     if (version >= 2) visit(record.series);
     if (version < 3) return;

@@ -268,6 +268,7 @@ struct Reached {
   std::int64_t born_ns = 0;
   std::int64_t youngest_ns = 0;  ///< The latest birth of a listed file.
   std::optional<SetId> noted{};  ///< In a machine's store: this start's last that the folder took.
+  std::string folder{};          ///< The one that was listed.
 
   static auto fields(auto& s) {
     return std::tie(s.save, s.stamp_modified_ns, s.stamp_changed_ns, s.files);

@@ -6,7 +6,8 @@ given = dict(word.split("=") for word in sys.argv[1:])
 number = lambda name, default: int(given.get(name, default))
 world = MPI.COMM_WORLD
 if "SBX_INCARNATION" not in os.environ:
-    os.environ.update(SBX_MACHINE=f"m{world.rank}", SBX_STORE=f"stores/s{world.rank}")
+    machine = number("first_machine", 0) + world.rank
+    os.environ.update(SBX_MACHINE=f"m{machine}", SBX_STORE=f"stores/s{machine}")
 import sbx
 if "reads_model" in given:
     Path("reading").touch(); time.sleep(60)
@@ -17,12 +18,12 @@ comm = world.Split(side) if teams > 1 else world
 first, end = 12 * comm.rank // comm.size, 12 * (comm.rank + 1) // comm.size
 where = (12, 8, 8), ((first, 0, 0), (end - first, 8, 8))
 with sbx.exit_on_error():
-    for shot in range(number("shots", 2))[side::teams]:
+    for shot in range(number("first_shot", 0), number("shots", 2))[side::teams]:
         out = Path(f"out/shot{shot}")
         if comm.bcast((out / "done").exists()): continue
         u = np.zeros(where[1][1])
         with sbx.Run(comm, steps=steps, compress="lossless", progress=False, checkpoint_folder=out, checkpoint_every_steps=10,
-                     checkpoint_archive=f"shared/shot{shot}", checkpoint_fingerprint=f"shot{shot}") as run:
+                     checkpoint_archive=f"shared/shot{shot}" * number("archives", 1), checkpoint_fingerprint=f"shot{shot}") as run:
             run.protect_field("u", u, *where); run.no_inputs()
             frames = sbx.Series(run, "frames", u.dtype, *where)
             began = run.begin(sources=lambda n: [1.0 + shot], advance=lambda s: np.add(u, s[0], out=u), energy=lambda: float(np.sum(u * u)))

@@ -10,4 +10,6 @@ Script: `own_stream_refused_after_unsaved_end`, found by a model that tested 0.5
 But a program that leaves `finish` out and calls `exit` does neither. A model that tested the fix (folders) wrote `whole_stream_replaced_after_exit`, in which another shot then replaced the whole file. That is worse than a refusal whose message gives a way on.
 `test_a_whole_file_is_kept_though_its_program_left_finish_out` guards it.
 
-**Left to try.** The note could keep the fingerprint until the run's end is saved, so that only the same problem may replace the file.
+**An idea that cannot work.** The note could keep the fingerprint until the run's end is saved, so that only the same problem may replace the file. But in that guard both runs have one fingerprint, and the file must stay. Only their lines differ.
+
+**Left to try.** The new run could keep the old file while it compares its own lines with it, and be refused at the first that differs.

@@ -81,6 +81,7 @@ struct Found {
   std::int64_t reach = -1;  ///< The step of its furthest manifest.
   SetId newest;             ///< Of its manifests. An array that is kept after the end adds one.
   Incarnation owner;
+  bool has_roster = false;
   Path archive;  ///< As its roster names it.
   std::set<Path> backups;
 
@@ -101,6 +102,7 @@ Found examine(FileSystem& files, const Path& root) {
     found.newest = std::max(found.newest, id);
   }
   found.owner = inventory.owner;
+  found.has_roster = inventory.start.has_value();
   if (const auto roster = read_if_whole<Roster>(store, kRosterName))
     found.archive = roster->archive.empty() ? roster->archived_in : roster->archive;
   for (const PieceId& id : inventory.pieces) found.writers.insert(id.set.incarnation.run());
@@ -332,8 +334,8 @@ Path lost_archive(const Group& group, const std::vector<Path>& searched) {
 bool has_never_begun(FileSystem& files, const Group& group) {
   return std::ranges::all_of(group, [&](const Found& store) {
     const std::uint64_t run = store.owner.run();
-    return !store.role && !store.writers.contains(run) &&
-           is_unadopted_branch(files, store.root, run);
+    return store.role.value_or(Role::machine) == Role::machine && !store.has_roster &&
+           !store.writers.contains(run) && is_unadopted_branch(files, store.root, run);
   });
 }
 

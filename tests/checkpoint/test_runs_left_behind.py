@@ -29,6 +29,10 @@ def test_a_branch_that_never_began_is_no_run(tmp_path: Path) -> None:
         rest = shutil.ignore_patterns("events.jsonl", "folders", "roster", "ended", unwritten)
         shutil.copytree(later / runs, stores / runs, ignore=rest)
     sbx("verify", stores)
+    # Or when only one had begun its log.
+    log = next(later.glob("0/runs/*/events.jsonl"))
+    shutil.copy(log, stores / log.relative_to(later))
+    sbx("verify", stores)
     # The same files are too few for a branch that its folder has taken up.
     shutil.copy(later / "0/tenants", stores / "0")
     sbx("verify", stores, code=1)

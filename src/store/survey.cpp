@@ -325,6 +325,7 @@ Path lost_archive(const Group& group, const std::vector<Path>& searched) {
   if (named.empty() || std::ranges::any_of(group, may_be_archive)) return {};
   std::error_code ignored;
   const Path archive = fs::weakly_canonical(named, ignored);
+  if (has(archive, kMovedName)) return {};
   const auto has_it = [&](const Path& path) { return lies_in(archive, fs::canonical(path)); };
   return std::ranges::any_of(searched, has_it) && !has(archive, kCheckpointsFolder) ? archive
                                                                                     : Path();

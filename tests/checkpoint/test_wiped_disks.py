@@ -121,6 +121,22 @@ def test_a_project_that_was_renamed_has_its_archives_mended(tmp_path: Path) -> N
     assert exported(new, "archives/first", stores="archives/first").min() == 20
 
 
+def test_a_renamed_surveys_lost_archive_is_made_again(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "old/first", 10, -1, "checkpoint_archive=archives/first")
+    (tmp_path / "old").rename(tmp_path / "new")
+    shutil.rmtree(tmp_path / "archives")
+    start('    sbx.assign_archives(comm, "new", "archives")' + SHOTS, tmp_path, "last", code=75)
+    assert exported(tmp_path, "archives/first", stores="archives/first").min() == 10
+
+
+def test_verify_asks_for_no_archive_that_was_moved(tmp_path: Path) -> None:
+    start(SHOTS, tmp_path, "taped")
+    shutil.rmtree(tmp_path / "archives/taped/checkpoints")
+    sbx("verify", tmp_path / "stores", tmp_path / "archives", code=1)
+    (tmp_path / "archives/taped/moved").touch()
+    sbx("verify", tmp_path / "stores", tmp_path / "archives")
+
+
 def test_frames_that_were_once_missing_are_asked_of_the_archive(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "shot", 20, -1)
     part = min(tmp_path.glob("stores/0/checkpoints/*/*.list")).stem

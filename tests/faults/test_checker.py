@@ -170,6 +170,8 @@ def test_a_doctored_history_is_caught(finding: str, original: tuple[Path, Proble
     (r'(.*\tevent\t(stores/\w+).*_saved.*\n)',
      r"\1m\trename\t\2/drafts/a/x\t\2/checkpoints/a/x\n"
      r"m\trenamed\t\2/drafts/a/x\t\2/checkpoints/a/x\n", "a replaced start renames"),
+    (r'\Z',  # a move of what the store never had
+     r"m\trename\tstores/s/checkpoints/b/x\tstores/s/checkpoints/a/x\n", "x appears before its"),
     (r'\A', "harness\tdied\tstores/machine1\t\n", SHORT),
     (r'\Z',  # between a claim and its sync
      r"m\trenamed\tstores/s/checkpoints/b\tstores/s/checkpoints/a\n"

@@ -115,6 +115,8 @@ class Disks:
 
     def _in_store(self, entry: Entry, store: str, name: str) -> None:
         match entry.operation:
+            case "rename" if self._is_moved(entry, store, name):
+                self.verdict.counts["moves within a store"] += 1
             case "rename" if name:
                 self._require(entry.detail in self.synced, f"{entry.path} appears before its sync")
                 if name.endswith(".manifest") and store == ARCHIVE:
@@ -159,6 +161,12 @@ class Disks:
             case "plant":
                 self.harmed = [file for file in self.harmed if file != (store, name)]
                 self.holders[name].add(store)
+
+    def _is_moved(self, rename: Entry, store: str, name: str) -> bool:
+        """A claim gathers the files of a store's other folders. Each was judged as it came."""
+        source = IN_STORE.fullmatch(rename.detail)
+        return (source is not None and (source[1], source[3]) == (store, name)
+                and store in self.holders[name] | self._renamed_in(name))
 
     def _is_too_late(self, rename: Entry, store: str, name: str) -> bool:
         """A start that slept after its pieces were durable cannot know that its successor has

@@ -87,19 +87,37 @@ def _last(events: list[Event]) -> Event:
                key=lambda event: (event["incarnation"], SetId.of(event["checkpoint"])))
 
 
+def _places_of_the_run(trial: Trial, last: Event) -> dict[Path, Path]:
+    """By store. A spare that is sent files before its first claim keeps the run in `runs`."""
+    places = {store: store for store in trial.site.stores()}
+    for store in places:
+        if not (store / "checkpoints").exists():
+            for manifest in store.glob(f"runs/*/checkpoints/*/{last['checkpoint']}.manifest"):
+                places[store] = manifest.parents[2]
+    return places
+
+
 def _judge_one_run(trial: Trial) -> None:
     root, verdict = trial.site.root, trial.verdict
     events = read_events(root.rglob("events.jsonl"), verdict)
     check_events(events, verdict, trial.may_lose)
-    dead = check_disks(read_journal(trial.probe.journal), Listings(root / "listed"), verdict)
+    entries = read_journal(trial.probe.journal)
+    last = _last(events)
+    places = _places_of_the_run(trial, last)
+    for store, place in places.items():
+        if place != store:
+            inner, outer = (f"{path.relative_to(root / 'disks')}/" for path in (place, store))
+            entries = [entry._replace(path=entry.path.replace(inner, outer),
+                                      detail=entry.detail.replace(inner, outer))
+                       for entry in entries]
+    dead = check_disks(entries, Listings(root / "listed"), verdict)
     for history in root.glob("history*"):
         check_blocks(history.glob("*.jsonl"), events, verdict)
 
-    last = _last(events)
     steps = trial.problem.steps
     verdict.require(last["step"] == trial.steps_given_up + steps, "results",
                     f"the last saved step is {last['step']}")
-    check_stores([store for store in trial.site.stores() if f"stores/{store.name}" not in dead],
+    check_stores([place for store, place in places.items() if f"stores/{store.name}" not in dead],
                  SetId.of(last["checkpoint"]), verdict)
 
     if trial.client:
@@ -241,7 +259,7 @@ def _check_no_process_is_left(trial: Trial) -> None:
 def _check_no_file_is_left(trial: Trial, last: Event) -> None:
     if last["event"] != "checkpoint_saved":
         return
-    stores = [store for store in trial.site.stores()
+    stores = [store for store in _places_of_the_run(trial, last).values()
               if any(store.glob(f"checkpoints/*/{last['checkpoint']}.manifest"))]
     files = files_of(stores)
     manifest = Manifest(files[f"{last['checkpoint']}.manifest"][0].read_bytes())
@@ -251,7 +269,7 @@ def _check_no_file_is_left(trial: Trial, last: Event) -> None:
     # The parent may need kept arrays that have been replaced since.
     both = [manifest, *(Manifest(path.read_bytes())
                         for path in files[f"{manifest.parent}.manifest"][:1])]
-    kept = (str(manifest.id), str(manifest.parent), "roster", "mark",
+    kept = (str(manifest.id), str(manifest.parent), "roster", "mark", "reached",
             *(f"{part}.list" for part in manifest.parts),
             *(piece.name for one in both for piece in _pieces(one, files)))
     left = [name for name in files if name.endswith(".draft") or not name.startswith(kept)]

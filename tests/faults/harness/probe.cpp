@@ -185,7 +185,8 @@ ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
 }
 
 ssize_t pread(int descriptor, void* bytes, size_t count, off_t offset) {
-  if (!Call("read", watched(descriptor)).admit()) return -1;
+  const bool is_launcher = std::string_view(program_invocation_short_name) == "sbx";
+  if (!Call("read", watched(descriptor), is_launcher ? "launcher" : "rank").admit()) return -1;
   return syscall(SYS_pread64, descriptor, bytes, count, offset);
 }
 

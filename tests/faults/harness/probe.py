@@ -32,7 +32,7 @@ SAVE_STAGES = {
     "snapshot": "rename outs/*/state_*.npy *",
 }
 RESTORE_STAGES = {
-    "survey": "read stores/*/roster *",
+    "survey": "read stores/*/roster rank",  # A node reads it too, before there is any rank.
     "claim": f"rename stores/*/checkpoints/i??????-{'?' * 16} *",
     "gate_close": f"remove stores/*/drafts/i??????-{'?' * 16} *",
     "manifest_read": "read stores/*.manifest *",

@@ -5,10 +5,12 @@ from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+import numpy as np
+
 from bench.accuracy import Medium
 from bench.rig import BUILD
 from bench.workloads import FOUR_SHOTS, Workload, as_toml, random_medium
-from tests.accuracy.cases import SHADOW
+from tests.accuracy.cases import SHADOW, Case, inclusion, shot
 
 STEPS = 800
 KEYS = {"budget_steps": STEPS, "snapshot_every_steps": 80, "checkpoint_every_steps": 20}
@@ -22,6 +24,12 @@ TURN = STEPS // 2
 SHADOW_KEYS = {"budget_steps": TURN, "snapshot_every_steps": 40, "checkpoint_every_steps": 100}
 SERIES_BOUND = 1e-3
 FRAMES = "frames"  # in the reference: the true states of a series
+HARD = {
+    # Steel in water, one cell to each side of the cut at x = 0, which every rank count has.
+    "plate": Case(np.roll(inclusion(5900, 1480, (np.s_[:2],)), -1, axis=0)),
+    # The amplitude rises by 1e7 just after step 120, which is where most faults strike.
+    "onset": Case(keys={"sources": [shot(amplitude=1e2), shot(30, periods=6.5)]}),
+}
 
 
 @dataclass(frozen=True)
@@ -59,6 +67,11 @@ class Problem:
         step = SHADOW.share_of_stable_step * SHADOW.keys["steps"] / TURN
         case = replace(SHADOW, keys=SHADOW.keys | {"steps": TURN}, share_of_stable_step=step)
         return Problem._solved(case.write(folder), TURN, SHADOW_KEYS, laplacian)
+
+    @staticmethod
+    def hard(folder: Path, case: str, laplacian: str) -> "Problem":
+        folder.mkdir()
+        return Problem._solved(HARD[case].write(folder), STEPS, {**KEYS, "steps": STEPS}, laplacian)
 
     @staticmethod
     def _solved(run_file: Path, steps: int, keys: Mapping[str, object],

@@ -89,7 +89,8 @@ def in_the_sweep(trial: Trial, fault: str) -> None:
 @scenario(ailment=["full", "unreadable", "hung"], memory=["none", "usual"])
 def disk_under_the_waiting_state(trial: Trial, ailment: str, memory: str) -> None:
     """The state that a restart has loaded waits on each machine's disk, as far as it does not fit
-    in the memory that compression may use. With none of that, the fault must strike."""
+    in the memory that compression may use. With none of that, the fault must strike, and the run
+    goes raw: it must end with the bits of the uncompressed one."""
     trial.enlarge()
     trial.compress = "always"
     trial.launch(Nodes, 4, 4, spares=1, memory_factor=1 if memory == "none" else 1.5)
@@ -105,3 +106,6 @@ def disk_under_the_waiting_state(trial: Trial, ailment: str, memory: str) -> Non
                  "the state never waited on that disk")
     trial.probe.drop("disk")
     trial.finish()
+    if memory == "none":
+        trial.expect("no room for compression" in trial.logs(), "nothing says why it went raw")
+        trial.compress = "lossless"

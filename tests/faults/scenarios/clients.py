@@ -1,7 +1,7 @@
-"""A sample of the scenarios with the other Laplacians, with a series, and with other programs."""
+"""A sample of the scenarios with the other Laplacians, hard inputs, a series and other programs."""
 from tests.faults.harness.clients import (Acoustic, Client, Elastic, Fftw, FftwInPlace, Fortran,
                                           Held, OwnLoop)
-from tests.faults.harness.problem import Problem
+from tests.faults.harness.problem import HARD, Problem
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios import batch, checks, crashes, network, pauses  # noqa: F401
 from tests.faults.scenarios.registry import SCENARIOS, scenario
@@ -19,6 +19,13 @@ def sample(*more: str) -> list[str]:
                       "stop_signal/run/sigterm", "in_the_checks/restart/kill_one"))
 def by(trial: Trial, laplacian: str, name: str) -> None:
     trial.enlarge(laplacian)
+    SCENARIOS[name](trial)
+
+
+@scenario(case=HARD, name=sample("other_shapes", "in_the_checks/restart/kill_one"))
+def hard(trial: Trial, case: str, name: str) -> None:
+    trial.problem = Problem.hard(trial.site.root / "problem", case, trial.problem.laplacian)
+    trial.compress = "always"
     SCENARIOS[name](trial)
 
 

@@ -247,6 +247,15 @@ TEST(Interval, SavesDearChecksAtOnceAndThenByTheStartsAge) {
   }
 }
 
+TEST(Interval, IsASecondAtMostAfterAStartThatSavedNothing) {
+  for (std::size_t failures = 1; failures <= 8; ++failures) {
+    const Interval interval(600, static_cast<std::int64_t>(failures), 1,
+                            std::vector<std::int64_t>(failures, 1'000'000));
+    EXPECT_LE(interval.after_s(0, 0), 1);
+    EXPECT_LE(interval.after_s(0, 0, {1'000'010, 10, 10}), 1);
+  }
+}
+
 TEST(Interval, IsTheUsersInCalmTimes) {
   EXPECT_EQ(Interval(600).after_s(0, 0), 600);
   EXPECT_EQ(Interval(600, 1, 0).after_s(0, 0), 600);

@@ -162,6 +162,18 @@ def parent_of(pid: int) -> int:
     return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
 
 
+def test_the_port_for_a_nodes_ranks_is_only_on_loopback(make: Make) -> None:
+    nodes = make(1)
+    nodes.program = ["sh", "-c", 'echo "port ${PMIX_SERVER_URI2##*:}"; cat /proc/net/tcp > "$0"',
+                     nodes.folder / "sockets"]
+    nodes.start()
+    assert nodes.wait() == [0]
+    port = int(nodes.log(0).split("port ")[-1].split()[0])
+    rows = map(str.split, (nodes.folder / "sockets").read_text().splitlines())
+    listening = {row[1] for row in rows if row[3] == "0A"}
+    assert f"0100007F:{port:04X}" in listening and f"00000000:{port:04X}" not in listening
+
+
 def test_noise_and_idle_connections_on_the_port_do_no_harm(make: Make) -> None:
     nodes = make(2)
     nodes.start()

@@ -145,6 +145,21 @@ TEST(TestSteps, AStepThatReadsItsOwnFramesIsExactAndResumes) {
   }
 }
 
+// Steps of 0.1 s are long enough for the ranks to agree after each.
+TEST(Stop, IsHeardWithinThreeSlowTestSteps) {
+  const Folder folder;
+  Rotor rotor(folder);
+  int calls = 0;
+  rotor.solver.step = [&](std::int64_t) {
+    rotor.turn();
+    std::this_thread::sleep_for(std::chrono::milliseconds(110));
+    if (++calls == 12 && world_rank() == 2) std::raise(SIGUSR1);
+  };
+  rotor.solver.before_steps = [](std::int64_t) { ADD_FAILURE() << "the checks have ended"; };
+  EXPECT_THAT([&] { rotor.run.solve(rotor.solver); }, stops());
+  EXPECT_LE(calls, 12 + 3);
+}
+
 TEST(Stop, IsHeardInTheChecksAndLeavesTheRealState) {
   const Folder folder;
   {

@@ -296,6 +296,25 @@ TEST(InnerRuns, ThatBeginOtherwiseInARestartedLossyRunAreTakenAgainOnce) {
   }
 }
 
+// Each start reaches the inner run with another outer state, so it can never be told from an edit.
+TEST(InnerRuns, ThatBeginOtherwiseInEveryStartAreTakenAgainThreeTimes) {
+  const Folder folder;
+  const auto start = [&](int n) {
+    Oscillators outer(lossy_in(folder.path / "outer"), {.last_step = kLong});
+    outer.advance_to(kShort + n - 1);
+    outer.run.save_next();
+    outer.advance_to(kShort + n);
+    Job job{folder.path};
+    Counter& inner = job.make("inner", 5, kShort);
+    inner.add(n);
+    EXPECT_EQ(inner.begin().first, 0);
+    while (inner.run.steps_done() < 7) inner.run.step();
+    EXPECT_EQ(inner.u[0], n + 7);
+  };
+  for (int n = 1; n <= 5; ++n)
+    EXPECT_EQ(exit_of([&] { start(n); }), n < 5 ? Exit{} : Exit::bad_input) << n;
+}
+
 TEST(InnerRuns, ThatBeginOtherwiseInASecondPassAreTakenAgain) {
   const Folder folder;
   Oscillators outer(lossy_in(folder.path / "outer"), {.last_step = kLong});

@@ -250,6 +250,11 @@ def test_shots_that_count_from_0_may_protect_their_numbers(tmp_path: Path) -> No
     assert survey(tmp_path, "0 1", "numbers", ranks=3) == "11"
 
 
+def test_their_numbers_are_no_stack_without_that_word_either(tmp_path: Path) -> None:
+    survey(tmp_path, "0 1:5", "numbers")
+    assert survey(tmp_path, "0 1", "numbers", ranks=3) == "11"
+
+
 def test_a_run_may_be_opened_again(tmp_path: Path) -> None:
     assert survey(tmp_path, "1 10:5 10") == "110"
 

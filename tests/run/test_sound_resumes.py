@@ -157,3 +157,16 @@ def test_no_fingerprint_vouches_for_a_share_that_began_with_a_dropped_shot(tmp_p
     assert ("no refusal" if comm.size == 2 else "does not vouch") in why"""
     for machines in 2, 3:
         check(program, tmp_path, machines=machines)
+
+
+def test_a_past_source_is_compared_to_a_hundred_thousandth_of_its_peak(tmp_path: Path) -> None:
+    program = """
+    sources = lambda n: [np.cos(n) + float(words[1]) * (n == int(words[2]))]
+    with sbx.exit_on_error(), open_run("out") as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u) | dict(sources=sources), last_step=int(words[0]))"""
+    start(program, tmp_path, 60, 0, 0)
+    for step in 2, 58:
+        assert f"not these at step {step}" in start(program, tmp_path, 80, 1.2e-5, step,
+                                                    code=64).stderr
+    assert "of step 60" in start(program, tmp_path, 80, 1e-7, 58).stderr

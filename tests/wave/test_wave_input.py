@@ -80,6 +80,8 @@ BAD: list[tuple[str, Writer, str]] = [
     ("cut.npy", cut(npy(SPEEDS), 1), "is cut off"),
     ("nan.npy", with_speed(np.nan), "node [16, 14, 3] is nan"),
     ("zero.npy", with_speed(0), "node [16, 14, 3] is 0"),
+    ("negative.npy", with_speed(-1500), "node [16, 14, 3] is -1500"),
+    ("infinite.npy", with_speed(np.inf), "node [16, 14, 3] is inf"),
     ("fast.npy", with_speed(9000), "line 3: dt_s = 0.0015 is unstable"),
     ("doubles.bin", SPEEDS.astype("f8").tofile, "has 40800 bytes"),
     ("km_per_s.npy", npy(SPEEDS / 1000), "give speeds in m/s, not km/s"),

@@ -90,7 +90,7 @@ def in_the_sweep(trial: Trial, fault: str) -> None:
 def disk_under_the_waiting_state(trial: Trial, ailment: str, memory: str) -> None:
     """The state that a restart has loaded waits on each machine's disk, as far as it does not fit
     in the memory that compression may use. With none of that, the fault must strike, and the run
-    goes raw: it must end with the bits of the uncompressed one."""
+    goes raw: it must end with the bits of the uncompressed one, unless edge modes are cut."""
     trial.enlarge()
     trial.compress = "always"
     trial.launch(Nodes, 4, 4, spares=1, memory_factor=1 if memory == "none" else 1.5)
@@ -108,4 +108,4 @@ def disk_under_the_waiting_state(trial: Trial, ailment: str, memory: str) -> Non
     trial.finish()
     if memory == "none":
         trial.expect("no room for compression" in trial.logs(), "nothing says why it went raw")
-        trial.compress = "lossless"
+        trial.compress = "auto" if "edges" in trial.problem.laplacian else "lossless"

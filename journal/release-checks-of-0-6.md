@@ -4,9 +4,10 @@ A model ran `scripts/release-check` at 1d5c459d, on a host with 32 cores and a l
 
 | Check | Result |
 | --- | --- |
-| `sanitizers`, `fuzzers`, `conda`, `packages`, `slurm`, `scale` | Passed |
+| `sanitizers`, `fuzzers`, `conda`, `packages`, `slurm`, `scale`, `aarch64` | Passed |
 | `faults` | [Five scenarios fail](campaign-of-0.6.md) |
 | `threads` | Failed |
+| `mpich` | Not run |
 
 ## The thread sanitizer
 
@@ -32,7 +33,7 @@ The manual states these again.
 | A first save within a second, after a start that saved nothing | `Interval.IsASecondAtMostAfterAStartThatSavedNothing`, `Interval.ARunEndsHoweverOftenItFails` |
 | A wave pair's momentum | `WavePairTest.KeepsTheSumAndTheMomentum` |
 | No noise in the mean; `edges` to 1e-8 | `Fft.KeepsNoiseOutOfTheMean`, `Fft.ByEdgesMakesTheSameOperatorAndPassesLittleNoiseOn` |
-| A constant's derivative | `Constant.HasNoDerivative`, for exact steps only |
+| A constant's derivative | `Constant.HasNoDerivative`, for an exact Laplacian only |
 | Signed messages, their size, and loopback | `Seal.*`, `test_the_port_for_a_nodes_ranks_is_only_on_loopback` |
 | Ranks die with their node | `test_nothing_outlives_a_node` |
 | A stop in the checks | `Stop.IsHeardWithinThreeSlowTestSteps` |
@@ -50,5 +51,5 @@ Two parts are not stated again: a save within a second after two starts that bot
 
 ## Tests that were eased after 0.4
 
-Of thirteen groups, a model that wrote none of them restored the ten seeds of the flips, and a second pass by `limit_error` in a loop of tasks. It also restored two tests that 0.6 had dropped or eased.
-`test_promise_5_through_restarts` is refused without `SBX_ACCEPT_GAP=1`, since it removes the folder's record, so it keeps that variable. The other groups have no written judgement.
+Of thirteen groups, a model that wrote none of them restored the ten seeds of the flips. The old test of a second pass by `limit_error` in a loop of tasks fails, with an error of 3.5e-4, and is not restored. It also restored two tests that 0.6 had dropped or eased.
+`test_promise_5_through_restarts` is refused without `SBX_ACCEPT_GAP=1`, since it removes the folder's record, so it keeps that variable. The groups on edited programs, lost turns, torn stores, drained machines and the coda's damping stay weaker than in 0.4.

@@ -30,7 +30,7 @@ In these pairs both programs are sound and make the same calls, and no one act s
 | A stage reads a shot that was corrected twice | A self-test has a random source, or shots are dealt in a new order, in every start. The job would never end (`random_self_test_never_lets_job_end`) | Refuses, until Q calls `independent` |
 | A stage is begun before its input ends | The same, with a loop that counts from what `begin` returned. To go back would pair each step with a wrong number | The same |
 | A shot is dropped from a finished stack | A start skips the shots, and opens the stack for its result. To go back would replace that with zeros | Keeps the result, unless P declares the sum as an input. Q is the usual resume of a survey |
-| Both runs are extended, and the body reads the last field | They are extended window by window, and each window reads the field of its time | Refuses any run with steps to take, until Q sets `SBX_WINDOWS=1` or P gets a new folder. To start over gave Q another answer (`window_in_each_start_starts_over`). It goes on if it has seen a sign of windows: a run opened again for more steps, an outer run, or a recalled array |
+| Both runs are extended, and the body reads the last field | They are extended window by window, and each window reads the field of its time | Refuses a finished run. To start over gave Q another answer (`window_in_each_start_starts_over`). It goes on if it has seen a sign of windows: a run opened again for more steps, an outer run, or a recalled array |
 
 ## What lost
 

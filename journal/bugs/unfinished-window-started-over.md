@@ -1,5 +1,7 @@
 # Windows were still started over
 
+**This fix, 485f72e3, was undone, and the bug is open.** Another model showed two wrong answers with it, both with exit code 0. A repeated command with a random self-test gave 36 for 24, and the variable kept a last stage stale, at 4 for 12. The account below rests on reading the code.
+
 A model that tested [the last fix](window-started-over.md) found `windows_read_backward_can_never_go_on`. The README listed the wrong answer with no script.
 
 **How it showed.** Each start added or extended a run, and took a sum one window further. If the sum was unfinished, or read each window's frames backwards, it started over with only the last window at hand. It then ended with another answer and exit code 0, or could never go on.

@@ -12,6 +12,5 @@ Scripts: `window_in_its_own_folder_starts_the_sum_over`, `window_of_a_series_sta
 
 That fix had also refused the same command for a finished group of runs in turn, since a member took its partner for an earlier run. `bindings.test_turns` showed it.
 
-Unfinished runs and backward readers [were mended later](unfinished-window-started-over.md).
-
-**Still open.** `last_digits_with_no_folder_refused` is back, since a refusal is the lesser harm. Its case left `test_each_rank_s_own_run_and_its_round_off_are_no_change`.
+**Still open.** `windows_read_backward_can_never_go_on`, by the same model, is right on 0.5. Its reader takes each new window backwards, and so looks like a migration whose runs were both extended, which must start over.
+And `last_digits_with_no_folder_refused` is back, since a refusal is the lesser harm. Its case left `test_each_rank_s_own_run_and_its_round_off_are_no_change`.

@@ -120,10 +120,6 @@ bool are_all_independent(const comm::Communicator& comm) {
   return comm.any(base::environment_text("SBX_INDEPENDENT_RUNS") == "1");
 }
 
-bool is_job_in_windows(const comm::Communicator& comm) {
-  return comm.any(base::environment_text("SBX_WINDOWS") == "1");
-}
-
 bool EarlierRuns::has_any_followed_a_change() {
   const std::scoped_lock lock(process().mutex);
   return std::ranges::any_of(process().ended, &EndedRun::follows_a_change);
@@ -216,21 +212,6 @@ auto EarlierRuns::first_change(const Spared& spared) const -> std::optional<Chan
       return Change{now->folder, Change::Kind::added_run};
   }
   return {};
-}
-
-bool EarlierRuns::has_grown() const {
-  if (!leeway_->earlier_runs) {
-    return std::ranges::any_of(present_, [](const EndedRun& now) {
-      return counts(now) && now.has_steps_since_0_5 &&
-             now.run.details.value().pass.steps_given_up == 0;
-    });
-  }
-  const Pairing runs(*leeway_->earlier_runs, present_);
-  const auto has_other_steps = [](const auto& pair) {
-    return pair.first->is_compared && pair.first->steps != pair.second->run.steps;
-  };
-  return std::ranges::any_of(runs.pairs, has_other_steps) ||
-         std::ranges::any_of(runs.added, [](const EndedRun* now) { return counts(*now); });
 }
 
 // A loop may put one inner run after another in a folder, or extend one in each step.

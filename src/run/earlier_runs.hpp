@@ -78,8 +78,6 @@ class EarlierRuns {
   void find_late(const comm::Communicator& comm, std::uint64_t store, std::uint64_t pass_id,
                  std::uint64_t leader);
   [[nodiscard]] std::optional<Change> first_change(const Spared& spared) const;
-  /// Whether one is new to the steps, or has another number of steps.
-  [[nodiscard]] bool has_grown() const;
   /// The folder of a late one that has changed.
   [[nodiscard]] std::optional<std::string> late_change(bool has_steps_left) const;
   /// Whether one that the steps were seen to read has lost frames since.
@@ -108,7 +106,5 @@ class EarlierRuns {
 
 /// By `SBX_INDEPENDENT_RUNS`. Collective.
 bool are_all_independent(const comm::Communicator& comm);
-/// By `SBX_WINDOWS`. Collective.
-bool is_job_in_windows(const comm::Communicator& comm);
 
 }  // namespace sbx::run

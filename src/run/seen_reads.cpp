@@ -17,10 +17,17 @@ auto Run::Impl::doubt_of_extended_input(const run::CheckRecord& stored) -> Doubt
     return {};
   const bool is_member = comm_.any(has_taken_turns() && !leeway.leads_turns);
   if (is_extended && (is_member || leeway.grows_by_windows || outer_steps_given_up_)) return {};
-  return doubt_of_growth(
-      {fmt::format("it has read frames of {}, which has taken more steps since", folder),
-       !is_member},
-      stored);
+  // The old steps may be meant to keep what they read, as one window of several.
+  const auto reads_back = [](const run::Input& input) {
+    return input.frames && input.frames->latest < input.frames->first;
+  };
+  const bool may_be_window =
+      is_extended && !comm_.any(std::ranges::any_of(leeway.inputs, reads_back));
+  if (may_be_window && (comm_.all(is_independent_) || run::are_all_independent(comm_))) return {};
+  return {fmt::format(
+              "it has read frames of {}, which has taken more steps since{}", folder,
+              may_be_window ? ". If its old steps need none of those, call run.independent()" : ""),
+          !is_member && !may_be_window};
 }
 
 std::string Run::Impl::why_input_leads_back() {

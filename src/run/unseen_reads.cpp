@@ -32,7 +32,7 @@ std::string may_have_used(const std::string& folder) {
 Error refusal(std::int64_t step, const std::string& cause, std::string_view more) {
   return {Exit::bad_input,
           fmt::format("the store holds step {}, but {}. Otherwise give this run a new folder{}. "
-                      "A new folder needs a new fingerprint, or none. Nothing is lost",
+                      "Nothing is lost",
                       step, cause, more)};
 }
 
@@ -194,26 +194,8 @@ bool Run::Impl::is_given_more_steps(const run::CheckRecord& stored) const {
          (driver_ == run::Driver::sbx && old_end > 0 && last_step_ > old_end);
 }
 
-// Earlier runs have been added or extended. If this one has steps to take, its old steps may be a
-// window that must keep what it read, or be out of date. Both programs make the same calls.
-auto Run::Impl::doubt_of_growth(Doubt doubt, const run::CheckRecord& stored) -> Doubt {
-  if (run::is_job_in_windows(comm_)) {
-    checkpointer_.note_change();
-    return {};
-  }
-  if (!may_be_window(stored) && doubt.may_start_over) return doubt;
-  return {doubt.cause +
-          ". If each start adds a window, and the old steps are to keep what they read, set "
-          "SBX_WINDOWS=1"};
-}
-
-bool Run::Impl::may_be_window(const run::CheckRecord& stored) {
-  return comm_.any(has_steps_left() || is_given_more_steps(stored) ||
-                   accounts_.totals().leeway.grows_by_windows);
-}
-
-// After a correction, to start over is right whether or not the body has used that run. The user
-// is asked where that cannot be done, or might happen at every start.
+// To start over is right whether or not the body has used the changed run. The user is asked where
+// that cannot be done, or might happen at every start.
 auto Run::Impl::compare_earlier_runs(const std::optional<run::CheckRecord>& stored) -> Doubt {
   // A run that saves nothing is worked out anew in each start, like one in a scratch folder.
   store_id_ = saves() || step_ > 0
@@ -278,22 +260,15 @@ auto Run::Impl::compare_earlier_runs(const std::optional<run::CheckRecord>& stor
       change->kind == other_run && resumed_.was_finished && accounts_.totals().steps_given_up == 0;
   const bool is_replaced = change->kind == other_run || change->kind == other_folder;
   const bool may_repeat = is_replaced && !is_first_correction && !follows_new_noise();
-  Doubt doubt{may_have_used(change->folder),
-              comm_.all(!may_repeat && !is_tied && !(lacks_input && change->kind == added_run))};
-  // A loop's inner runs are made anew from the outer run's new noise, which is no growth.
-  const bool has_grown =
-      comm_.any(earlier_runs_.has_grown()) && (is_extended || !follows_new_noise());
-  const auto other = earlier_runs_.first_change({.further_steps = true, .added_runs = true});
-  if (comm_.any(other && other->kind == other_steps)) {
-    // No word makes the old steps right, since what they may have read was taken again.
-    if (comm_.any(has_grown || takes_window) && may_be_window(*stored))
-      doubt.may_start_over = false;
-  } else if (has_grown && (change->kind != other_run || may_be_window(*stored))) {
-    doubt = doubt_of_growth(std::move(doubt), *stored);
-  }
-  if (!doubt.may_start_over && !may_hold_others_results()) return {};
-  resumed_.follows_a_change = doubt.may_start_over;
-  return doubt;
+  // The old steps may be meant to keep what they read, as one window of several.
+  const bool may_be_window =
+      !earlier_runs_.first_change({.further_steps = true, .added_runs = true});
+  const bool may_start_over =
+      comm_.all(!may_repeat && !is_tied && !(lacks_input && change->kind == added_run) &&
+                !(is_continued && (takes_window || may_be_window || is_replaced)));
+  if (!may_start_over && !may_hold_others_results()) return {};
+  resumed_.follows_a_change = may_start_over;
+  return {may_have_used(change->folder), may_start_over};
 }
 
 // The program may count its steps from what `begin` has returned, so it is too late to start over.
@@ -312,9 +287,9 @@ void Run::Impl::compare_late_runs() {
 void Run::Impl::settle_doubt(const Doubt& doubt) {
   if (!doubt.cause.empty() && steps_done() > 0 && (doubt.is_certain || !checks_.is_own_restart())) {
     if (!doubt.may_start_over) {
-      const bool has_read = !accounts_.totals().leeway.inputs.empty();
-      throw refusal(steps_done(), doubt.cause,
-                    has_read ? ", and also any run whose frames it has erased" : "");
+      throw refusal(
+          steps_done(), doubt.cause,
+          earlier_runs_.has_lost_input() ? ", and also the run whose frames it has erased" : "");
     }
     if (resumed_.why_stale.empty()) resumed_.why_stale = doubt.cause;
     return;

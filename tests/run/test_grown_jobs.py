@@ -138,8 +138,8 @@ def test_a_field_at_a_step_that_the_body_picks_follows_too(act: str, tmp_path: P
 
 
 @pytest.mark.parametrize("frame, steps, told", [
-    ("frames.read(frames.steps[-1])", 2, "6.0 2"), ("frames.read(frames.steps[-n])", 3, "6.0 0"),
-    ("frames.read(1) * frames.read(frames.steps[-1])", 3, "9.0 0"), ("frames.read(n)", 3, "6.0 0")])
+    ("frames.read(frames.steps[-1])", 2, "6.0 2"), ("frames.read(frames.steps[-n])", 3, "6.0 2"),
+    ("frames.read(1) * frames.read(frames.steps[-1])", 3, "9.0 2"), ("frames.read(n)", 3, "6.0 0")])
 def test_a_reader_follows_an_extended_series_unless_it_reads_on(
         frame: str, steps: int, told: str, tmp_path: Path) -> None:
     program = SHOTS + f"""
@@ -147,18 +147,15 @@ def test_a_reader_follows_an_extended_series_unless_it_reads_on(
         forward.protect_field("u", u, *where)
         frames = sbx.Series(forward, "frames", u.dtype, *where)
         forward.solve(**count(u), after_step=lambda n: frames.append(n, u))
-        with open_run(words[2], int(words[1])) as run:
+        with open_run("backward", int(words[1])) as run:
             run.independent()
             run.protect_field("v", v, *where)
             run.protect_image("image", image, *where)
             run.solve(**count(v),
                       after_step=lambda n: np.add(image, {frame}, out=image))
             comm.rank or print(image.flat[0], run.statistics().steps_given_up)"""
-    start(program, tmp_path, 2, 2, folder := "backward")
-    if steps > 2 and "steps" in frame:  # It looks like the "backward" route of test_windows.py.
-        assert "a new folder" in start(program, tmp_path, 3, steps, folder, code=64).stderr
-        folder = "new"
-    assert start(program, tmp_path, 3, steps, folder).stdout.strip() == told
+    start(program, tmp_path, 2, 2)
+    assert start(program, tmp_path, 3, steps).stdout.strip() == told
 
 
 def test_a_recall_does_not_hide_an_added_shot_from_an_extended_stack(tmp_path: Path) -> None:
@@ -193,8 +190,7 @@ def test_a_finished_stack_is_asked_if_it_grows_as_a_shot_is_added(tmp_path: Path
     assert "run.independent()" in start(program, tmp_path, *"415", code=64).stderr
 
 
-def test_a_reader_of_each_windows_newest_frame_does_not_start_over(
-        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_reader_of_each_windows_newest_frame_does_not_start_over(tmp_path: Path) -> None:
     program = """
     steps, image = int(words[0]), np.zeros(u.shape)
     with sbx.exit_on_error(), open_run("forward", steps) as forward:
@@ -208,10 +204,8 @@ def test_a_reader_of_each_windows_newest_frame_does_not_start_over(
             run.solve(**count(v), after_step=lambda n: np.add(image, frames.read(steps), out=image))
     assert np.allclose(image, 2 * sum(range(0, steps + 1, 2)), rtol=0.01)"""
     start(program, tmp_path, 2)
-    for words in (), ("independent",):
-        assert "SBX_WINDOWS=1" in start(program, tmp_path, 4, *words, code=64).stderr
-    monkeypatch.setenv("SBX_WINDOWS", "1")
-    start(program, tmp_path, 4)
+    assert "run.independent()" in start(program, tmp_path, 4, code=64).stderr
+    start(program, tmp_path, 4, "independent")
 
 
 def test_a_declared_input_of_a_run_with_no_folder_counts(tmp_path: Path) -> None:

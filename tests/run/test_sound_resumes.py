@@ -1,6 +1,7 @@
 """A resume is held only to what its stored steps depend on."""
 from pathlib import Path
 
+from tests.checkpoint.folders import start
 from tests.run.starts import check
 from tests.support.mpirun import needs_open_mpi
 

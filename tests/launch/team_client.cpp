@@ -11,6 +11,7 @@
 //   dies    It is killed in the first start, and only in the next do both ask for a stop
 //   idles   Neither rank opens a run
 //   reads   Both make the file `reading`, and wait for `go` before any call of sbx
+//   names   Before that, both say that the job gives no stored run an archive
 //
 // The others are `joins`, `archives`, `unsaved`, `limit` for a wall-time limit, and `finalizes`,
 // `aborts` or `exits` in place of end_job. With `alone`, rank 1 leaves the ending to rank 0.
@@ -112,6 +113,7 @@ int main(int argc, char** argv) {
   setenv("SBX_MACHINE", ("m" + std::to_string(rank)).c_str(), 0);
   setenv("SBX_STORE", ("store" + std::to_string(rank)).c_str(), 0);
   // NOLINTEND(concurrency-mt-unsafe)
+  if (words.contains("names")) sbx::assign_archives(MPI_COMM_WORLD, "", "");
   if (words.contains("reads") && std::ofstream("reading")) await_go();
   int code = 0;
   try {

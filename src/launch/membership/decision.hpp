@@ -34,6 +34,9 @@ inline constexpr const char* kStoppedUnsaved =
     "stopped on request, perhaps before a new checkpoint was saved";
 inline constexpr const char* kStopFailed =
     "asked to stop, but the last step could not be saved or archived. Keep the machines' stores";
+inline constexpr const char* kArchivesUnnamed =
+    "a stored run has no archive, and the job has not said whether it gets one. To say so early, "
+    "call assign_archives after MPI_Init, with two empty paths if the job gives none";
 /// The first time it counts as a kill from outside, and then as the program's failure.
 inline constexpr const char* kEndedUnseen =
     "a rank behind a script ended without calling exit, and may have been killed. If it calls "

@@ -71,7 +71,8 @@ bool ErrorRelay::take(const std::string& line) {
   }
   if (words.starts_with(pulse::kStoreElsewhereWords)) has_store_to_test_ = true;
   for (const char* word :
-       {pulse::kRankBegan, pulse::kRankFinished, pulse::kOtherFinished, pulse::kRankUnderHydra}) {
+       {pulse::kRankBegan, pulse::kRankFinished, pulse::kOtherFinished, pulse::kRankUnderHydra,
+        pulse::kUnnamedElsewhereWords, pulse::kArchivesNamedWords}) {
     if (words.starts_with(word)) words_.insert(word);
   }
   if (words.starts_with(pulse::kLeftMpiWords)) ++outside_mpi_;

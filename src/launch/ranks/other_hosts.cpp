@@ -12,6 +12,8 @@ void OtherHosts::hear(const ErrorRelay& errors, const PulseReader& pulses, pid_t
   has_own_ranks_ |= pulses.has_word(pulse::kRankBegan);
   has_archive_there_ |= errors.has_store_to_test();
   has_others_ |= errors.has_ranks();
+  has_unnamed_there_ |= errors.has_word(pulse::kUnnamedElsewhereWords);
+  have_named_ |= errors.has_word(pulse::kArchivesNamedWords);
 }
 
 void OtherHosts::count_own_ranks(const std::filesystem::path& folder) {

@@ -23,6 +23,9 @@ class OtherHosts {
     return has_archive_there_ || (has_archive_here_ && !has_every_rank_);
   }
   [[nodiscard]] bool have_ranks() const { return has_others_; }
+  /// Whether a store there has a run with no archive.
+  [[nodiscard]] bool have_unnamed_run() const { return has_unnamed_there_; }
+  [[nodiscard]] bool have_named_archives() const { return have_named_; }
   /// It would not with no rank here.
   [[nodiscard]] bool would_see_run() const { return has_own_ranks_ || !has_others_; }
   /// Whether a stop can wait for a Run to make the test.
@@ -35,6 +38,8 @@ class OtherHosts {
  private:
   bool has_archive_here_ = false;
   bool has_archive_there_ = false;
+  bool has_unnamed_there_ = false;
+  bool have_named_ = false;
   bool has_own_ranks_ = false;
   bool has_every_rank_ = false;
   bool has_others_ = false;

@@ -35,7 +35,7 @@ module sbx_callbacks
     procedure(advance_callback), pointer, nopass :: advance => null()
     procedure(sources_callback), pointer, nopass :: sources => null()
     integer :: source_count = 0
-    procedure(energy_callback), pointer, nopass :: energy => null()
+    procedure(energy_callback), pointer, nopass :: energy => null(), bearable => null()
     procedure(sample_callback), pointer, nopass :: sample => null()
     procedure(report_callback), pointer, nopass :: report => null()
     procedure(place_callback), pointer, nopass :: place => null()
@@ -128,6 +128,15 @@ contains
     client => client_of(context)
     share = client%energy()
     call_energy = 0
+  end function
+
+  integer(c_int) function call_bearable(context, most) bind(C, name="sbx_fortran_call_bearable")
+    type(c_ptr), value :: context
+    real(c_double), intent(out) :: most
+    type(callbacks), pointer :: client
+    client => client_of(context)
+    most = client%bearable()
+    call_bearable = 0
   end function
 
   integer(c_int) function call_report(context, energy, net_input) &

@@ -69,7 +69,7 @@ module sbx_runs
     procedure, private :: input_address, input_address_int32
     generic :: input => input_address, input_address_int32
     include "typed_generics.inc"
-    procedure :: allow_nan, independent
+    procedure :: allow_nan, independent, no_test_steps
     procedure :: set_per_rank, no_inputs, no_results, no_stale_ghosts, end_here, save_next
     procedure :: restore, keep, recall
     procedure :: solve, begin, steps_done, record, traces
@@ -412,6 +412,12 @@ contains
     call report(c_no_inputs(run%handle), status)
   end subroutine
 
+  subroutine no_test_steps(run, status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(out), optional :: status
+    call report(c_no_test_steps(run%handle), status)
+  end subroutine
+
   subroutine no_stale_ghosts(run, status)
     class(sbx_run), intent(in) :: run
     integer, intent(out), optional :: status
@@ -487,10 +493,10 @@ contains
   ! Give `energy`, and either `step`, or `advance` with its `sources` and their `source_count`.
   ! `sample` fills in what each of this rank's `receivers` reads.
   subroutine solve(run, step, energy, receivers, sample, after_step, before_steps, last_step, &
-      report_energy, status, advance, sources, source_count)
+      report_energy, status, advance, sources, source_count, bearable)
     class(sbx_run), intent(in) :: run
     procedure(step_callback), optional :: step, after_step, before_steps
-    procedure(energy_callback) :: energy
+    procedure(energy_callback), optional :: energy, bearable
     integer, intent(in), optional :: receivers(:), last_step, source_count
     procedure(sample_callback), optional :: sample
     procedure(report_callback), optional :: report_energy
@@ -498,7 +504,7 @@ contains
     procedure(sources_callback), optional :: sources
     integer, intent(out), optional :: status
     call report(c_solve(run%handle, solver_of(run, step, energy, receivers, sample, after_step, &
-      before_steps, last_step, report_energy, advance, sources, source_count)), status)
+      before_steps, last_step, report_energy, advance, sources, source_count, bearable)), status)
   end subroutine
 
   ! The procedures must last as long as the run: an internal one ends with its host.
@@ -613,10 +619,11 @@ contains
   end function
 
   type(c_solver) function solver_of(run, step, energy, receivers, sample, after_step, &
-      before_steps, last_step, report_energy, advance, sources, source_count) result(solver)
+      before_steps, last_step, report_energy, advance, sources, source_count, bearable) &
+      result(solver)
     class(sbx_run), intent(in) :: run
     procedure(step_callback), optional :: step, after_step, before_steps
-    procedure(energy_callback) :: energy
+    procedure(energy_callback), optional :: energy, bearable
     integer, intent(in), optional :: receivers(:), last_step, source_count
     procedure(sample_callback), optional :: sample
     procedure(report_callback), optional :: report_energy
@@ -625,10 +632,17 @@ contains
     type(callbacks), pointer :: client
 
     client => new_callbacks(run%kept)
-    client%energy => energy
     client%source_count = given_or(source_count, 0)
-    solver = c_solver(c_null_funptr, c_funloc(call_energy), c_loc(client), &
+    solver = c_solver(c_null_funptr, c_null_funptr, c_loc(client), &
       traces_of(client, receivers, sample), source_count=client%source_count)
+    if (present(energy)) then
+      client%energy => energy
+      solver%energy = c_funloc(call_energy)
+    end if
+    if (present(bearable)) then
+      client%bearable => bearable
+      solver%bearable = c_funloc(call_bearable)
+    end if
     if (present(step)) then
       client%step => step
       solver%step = c_funloc(call_step)

@@ -320,6 +320,9 @@ typedef struct sbx_solver {
   /* Writes the `source_count` amplitudes of the step after `steps_done`, the same on every rank. */
   sbx_status (*sources)(void* context, int64_t steps_done, double* amplitudes);
   int64_t source_count;
+  /* For a result other than the traces that every step adds to. It follows each pass, and gives the
+   * most that the error's energy may be, summed over the steps. A pass with more is taken again. */
+  sbx_energy_function bearable;
 } sbx_solver;
 
 /* Declares `size` bytes that the step reads and that nobody changes during the run, such as the
@@ -332,6 +335,11 @@ sbx_status sbx_follow_input(sbx_run* run, const char* name, const void* follow, 
 
 /* Your word that the step reads no memory that a body could change. */
 sbx_status sbx_no_inputs(sbx_run* run);
+
+/* Your word that the protected items are the whole state. sbx then calls the step only for real
+ * steps, in order, and needs no energy. The run is exact, but for a block tolerance. If it saves,
+ * it needs declared inputs or a fingerprint. */
+sbx_status sbx_no_test_steps(sbx_run* run);
 
 /* The run will keep no array, series or stream, and is refused if it tries. An exact run
  * with checkpoints off then takes no test steps. */

@@ -55,6 +55,10 @@ struct Solver {
   /// For a solver whose step yields the energy more cheaply than `energy` does, or the net input.
   /// It is called right after a step, real or not, during which `Run::wants_energy` was true.
   std::function<Energy()> report{};
+  /// For a result other than the traces that every step adds to, such as an image. It is called
+  /// after the steps of each pass, and gives the most that the error's energy may be, summed over
+  /// the steps, the same on every rank. A pass with more is taken again, with less noise.
+  std::function<double()> bearable{};
 };
 
 }  // namespace sbx

@@ -122,7 +122,8 @@ std::string why_other_program(const comm::Communicator& comm, const Provenance& 
     return "";
   return "the program has been edited or rebuilt since the store was written, or has no file, or "
          "has imported other Python modules of its own than it did then. sbx cannot test what it "
-         "sums between the steps. If that is the same, give the problem a checkpoint fingerprint, "
+         "sums between the steps, or a step that it may not test. If that is the same, give the "
+         "problem a checkpoint fingerprint, "
          "in the options or in SBX_FINGERPRINT, and the store adopts it. If not, give this run a "
          "new folder";
 }

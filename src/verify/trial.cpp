@@ -38,6 +38,7 @@ Trial::Trial(const Subject& subject)
       testing_(subject.checkpointer->kept()),
       real_(copy_state()),
       saved_bytes_(subject.bytes) {
+  SBX_ASSERT(subject.solver != nullptr);
   real_.hold_places();
   real_.hold_ghosts();
   exchanger().end_step();

@@ -53,7 +53,7 @@ Open MPI passes on only `OMPI_*`. Tried with a script in place of ssh, beside a 
 | `mca_base_env_list_internal` | Passed | Not passed |
 | `pmdl_ompi_include_envars` | Not tried | Passed |
 
-`sbx supervise` sets both. Adding `-x` to the command would miss an `mpirun` inside a script, and Open MPI 4 refuses the plain
+0.6 set both, which [dropped the user's own lines](variables-on-other-hosts.md). Adding `-x` to the command would miss an `mpirun` inside a script, and Open MPI 4 refuses the plain
 `mca_base_env_list` together with `-x`.
 
 ## In full, as the manual had it at 3ea2fa0d

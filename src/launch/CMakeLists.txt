@@ -12,6 +12,7 @@ sbx_part(launch
   SOURCES net/address.cpp net/network.cpp net/seal.cpp
           os/files.cpp os/process.cpp os/scratch.cpp os/stuck_connections.cpp
           os/touched_pages.cpp
+          ranks/forwarding.cpp ranks/open_mpi_files.cpp
           ranks/crew.cpp ranks/error_relay.cpp ranks/shepherd.cpp ranks/pmix_server.cpp
           ranks/input_replay.cpp ranks/other_hosts.cpp ranks/process_watch.cpp ranks/pulse_reader.cpp
           local_job.cpp node.cpp store_service.cpp stores_before.cpp supervisor.cpp vintage.cpp vote_file.cpp
@@ -19,3 +20,6 @@ sbx_part(launch
 # Asio 1.22 picks its allocator by whether a standard header came before it, so that one file would
 # free what another made with new.
 target_compile_definitions(sbx_launch PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
+cmake_path(GET MPIEXEC_EXECUTABLE PARENT_PATH mpi_programs)
+set_source_files_properties(ranks/open_mpi_files.cpp PROPERTIES
+  COMPILE_DEFINITIONS SBX_OMPI_INFO="${mpi_programs}/ompi_info")

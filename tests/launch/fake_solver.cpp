@@ -10,6 +10,7 @@
 // they wait for it, once asked to stop. With `last=SIGNAL`, rank 0 raises it after MPI_Finalize at
 // the first start, and with `last=0` calls _exit(0) there at every start. A start takes no more
 // than `shots` Runs. The rank `bystander` is in none, and dies of a stop signal.
+//   fake_solver --show VARIABLE...    prints their values, and calls no MPI.
 #include <fmt/format.h>
 #include <mpi.h>
 #include <sys/socket.h>
@@ -238,6 +239,12 @@ class Solver {
 }  // namespace
 
 int main(int argc, char** argv) {
+  if (argc > 1 && std::string(argv[1]) == "--show") {
+    std::string values;
+    for (int at = 2; at < argc; ++at) values += sbx::base::environment_text(argv[at]) + "|";
+    fmt::print("{}\n", values);
+    return 0;
+  }
   for (const int number : {SIGTERM, SIGUSR1}) std::signal(number, [](int) { stop_requested = 1; });
   MPI_Init(&argc, &argv);
   Solver solver(argc, argv);

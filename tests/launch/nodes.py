@@ -5,7 +5,7 @@ import signal
 import socket
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -33,9 +33,9 @@ def wait_for(condition: Callable[[], object]) -> None:
         time.sleep(0.02)
 
 
-def sbx(*arguments: object,
-        env: dict[str, str] | None = None) -> "subprocess.CompletedProcess[str]":
-    return subprocess.run([SBX, *map(str, arguments)], capture_output=True, text=True,
+def sbx(*arguments: object, env: dict[str, str] | None = None,
+        before: Sequence[str] = ()) -> "subprocess.CompletedProcess[str]":
+    return subprocess.run([*before, SBX, *map(str, arguments)], capture_output=True, text=True,
                           timeout=PATIENCE_S, env={**os.environ, **(env or {})})
 
 

@@ -79,7 +79,7 @@ def test_ranks_on_another_host_get_the_variables(tmp_path: Path) -> None:
     agent.chmod(0o755)
     script = 'echo "$SBX_STORE|$SBX_MACHINE|$OWN|${SBX_JOB:+job}|${SBX_STARTED_AT:+time}"; ' \
              'rmdir "$SBX_PULSE"; exec "$@"'
-    result = sbx("supervise", "--", "sh", "-c", '"$@"; exit 137', "sh", *MPIRUN, "--host",
+    result = sbx("supervise", "--", *MPIRUN, "--host",
                  "elsewhere:2", "--mca", "plm_rsh_agent", agent, "--mca", "if_base_do_not_resolve",
                  1, "--mca", "oob_tcp_if_include", "lo", "-x", "OWN=own", "sh", "-c", script, "sh",
                  "sbx-wave", tmp_path / "missing.toml", "--out", tmp_path / "out",

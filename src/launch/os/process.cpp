@@ -17,6 +17,7 @@
 
 #include "base/environment.hpp"
 #include "base/process.hpp"
+#include "pulse/page.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::launch {
@@ -156,15 +157,20 @@ Environment environment_of(pid_t pid) {
   std::ifstream file(fmt::format("/proc/{}/environ", pid));
   Environment all;
   for (std::string key; std::getline(file, key, '=');) std::getline(file, all[key], '\0');
+  all.merge(pulse::dropped_variables(all));
   return all;
 }
 
+// A watch asks this of every process, so only one with a likely entry is read in full.
 bool has_variable(pid_t pid, const std::string& variable) {
   std::ifstream environment(fmt::format("/proc/{}/environ", pid));
+  bool has_copy = false;
   for (std::string entry; std::getline(environment, entry, '\0');) {
     if (entry == variable) return true;
+    has_copy |= entry.ends_with(variable);
   }
-  return false;
+  const std::size_t equals = variable.find('=');
+  return has_copy && environment_of(pid)[variable.substr(0, equals)] == variable.substr(equals + 1);
 }
 
 std::vector<Environment> environments_with(const std::string& name, const std::string& value) {

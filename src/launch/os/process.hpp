@@ -46,7 +46,7 @@ base::Usage usage_of(pid_t pid);
 /// Whether it sleeps in a read of that descriptor. Only one with a debugger's rights can tell.
 bool is_reading(pid_t pid, int descriptor);
 std::vector<pid_t> all_processes();
-/// What the process was started with.
+/// What the process was started with, and the variables that libsbx restores from that.
 Environment environment_of(pid_t pid);
 /// Whether the process was started with this NAME=VALUE.
 bool has_variable(pid_t pid, const std::string& variable);

@@ -7,30 +7,39 @@
 
 namespace sbx::launch {
 
-Environment open_mpi_environment(const Interface& interface, const std::string& folder) {
+Environment open_mpi_environment(const Interface& interface, const std::string& folder,
+                                 const std::set<std::string>& set_in_files) {
   Environment environment = current_environment();
   // If srun or mpirun started this node, the ranks must not find that launcher's server.
   std::erase_if(environment, [](const auto& entry) {
     return entry.first.starts_with("PMIX_") && !entry.first.starts_with("PMIX_MCA_");
   });
-  if (!environment.contains("OMPI_MCA_btl_tcp_if_exclude")) {
-    environment.emplace("OMPI_MCA_btl_tcp_if_include", interface.name);
+  const auto is_set = [&](const std::string& name) {
+    return set_in_files.contains(name) || environment.contains("OMPI_MCA_" + name);
+  };
+  Environment defaults{
+      {"btl_vader_backing_directory", folder},
+      {"osc_sm_backing_directory", folder},
+      {"osc_rdma_backing_directory", folder},
+      {"mpi_yield_when_idle", "1"},
+      // Open MPI's is poll(), which visits every peer's socket on each turn of every wait.
+      {"opal_event_include", "epoll"},
+  };
+  // Open MPI turns TCP off if it has both lists.
+  const bool may_include = !is_set("btl_tcp_if_exclude");
+  if (may_include) defaults["btl_tcp_if_include"] = interface.name;
+  for (const auto& [name, value] : defaults) {
+    if (!is_set(name)) environment["OMPI_MCA_" + name] = value;
   }
-  // Between machines the network is MPI's choice. On one host, looking for one only takes time.
+  // Members on loopback share a host, so the network that a file chooses between hosts is not
+  // theirs, and looking for one only takes time.
   if (interface.loopback) {
     environment.insert({{"OMPI_MCA_pml", "ob1"}, {"OMPI_MCA_btl", "self,vader,tcp"}});
+    if (may_include) environment.emplace("OMPI_MCA_btl_tcp_if_include", interface.name);
   }
-  environment.insert({
-      {"PMIX_MCA_gds", "hash"},
-      {"OMPI_MCA_schizo", "ompi"},
-      {"OMPI_MCA_ess", "pmi"},
-      {"OMPI_MCA_btl_vader_backing_directory", folder},
-      {"OMPI_MCA_osc_sm_backing_directory", folder},
-      {"OMPI_MCA_osc_rdma_backing_directory", folder},
-      {"OMPI_MCA_mpi_yield_when_idle", "1"},
-      // The default is poll(), which visits every peer's socket on each turn of every wait.
-      {"OMPI_MCA_opal_event_include", "epoll"},
-  });
+  // These choose the launcher, which is this node.
+  environment.insert(
+      {{"PMIX_MCA_gds", "hash"}, {"OMPI_MCA_schizo", "ompi"}, {"OMPI_MCA_ess", "pmi"}});
   // The node answers no request for one rank's address, so the fence must bring them all.
   environment["OMPI_MCA_pmix_base_async_modex"] = "0";
   environment["OMPI_MCA_pmix_base_collect_data"] = "1";

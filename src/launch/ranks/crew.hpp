@@ -3,6 +3,7 @@
 #include <asio/io_context.hpp>
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "launch/net/address.hpp"
 #include "launch/net/connection.hpp"
@@ -12,8 +13,10 @@
 
 namespace sbx::launch {
 
-/// The environment in which Open MPI runs under a node. The user's own settings win.
-Environment open_mpi_environment(const Interface& interface, const std::string& folder);
+/// The environment in which Open MPI runs under a node. The user's own settings win: those of the
+/// environment, and the parameters that `set_in_files` names.
+Environment open_mpi_environment(const Interface& interface, const std::string& folder,
+                                 const std::set<std::string>& set_in_files);
 
 /// The local ranks of one incarnation, as the node sees them. Destroying it kills them.
 class Crew {

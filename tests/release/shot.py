@@ -1,7 +1,7 @@
 """A shot on strings along x: shot.py FOLDER LAST_STEP [STIFFNESS [FINGERPRINT]].
 
 It prints the step that it began at, and a sum of the last state. If the folder's name starts with
-"loop", it takes the steps itself, and sbx never sees them.
+"loop", sbx takes no test steps.
 """
 import sys
 from pathlib import Path
@@ -48,13 +48,9 @@ with sbx.exit_on_error(), sbx.Run(comm, steps=120, compress="always", checkpoint
     run.protect_field("u", u, (N, N, N), rows)
     starts: list[int] = []
     if folder.name.startswith("loop"):
-        starts.append(run.restore())
-        for done in range(starts[0], last):
-            step(done)
-            run.end_step()
-        run.finish()
-    else:
-        run.solve(step, energy, before_steps=starts.append, last_step=last)
+        run.no_inputs()
+        run.no_test_steps()
+    run.solve(step, energy, before_steps=starts.append, last_step=last)
 total = comm.allreduce(float(np.sum(u**2)))
 if comm.rank == 0:
     print(*starts, total)

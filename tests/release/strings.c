@@ -59,21 +59,15 @@ int main(int argc, char** argv) {
   field.values = v;
   sbx_check(sbx_protect_field(run, &field));
 
-  int64_t done = 0;
-  sbx_calibration calibration;
-  sbx_check(sbx_restore(run, &done));
-  if (done > STEPS) {
-    fputs("the store is past the last step\n", stderr);
-    MPI_Abort(MPI_COMM_WORLD, SBX_BAD_INPUT);
-  }
-  sbx_check(sbx_calibrate(run, &(sbx_experiment){.step = step, .energy = energy}, &calibration));
-  for (; done < STEPS; ++done) {
+  sbx_check(sbx_no_test_steps(run));
+  sbx_task task = SBX_NO_TASK;
+  for (int64_t done = 0; sbx_check(sbx_next(run, &task, &done)), task != SBX_NO_TASK;) {
     double share = 0;
-    step(NULL, done);
-    if (sbx_wants_energy(run)) energy(NULL, &share);
-    sbx_check(sbx_end_step(run, sbx_wants_energy(run) ? &share : NULL, NULL));
+    if (task == SBX_STEP) step(NULL, done);
+    if (task != SBX_ENERGY) continue;
+    energy(NULL, &share);
+    sbx_check(sbx_give_energy(run, share, NULL));
   }
-  sbx_check(sbx_finish(run));
   sbx_run_destroy(run);
   if (rank == 0) printf("u = %.6f\n", u[0]);
   MPI_Finalize();

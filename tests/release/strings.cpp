@@ -51,14 +51,11 @@ void simulate(int rank, int ranks) {
     return sum / 2;
   };
 
-  std::int64_t done = run.restore();
-  if (done > steps) throw sbx::Error(sbx::Exit::bad_input, "the store is past the last step");
-  run.calibrate({.step = step, .energy = energy});
-  for (; done < steps; ++done) {
-    step(done);
-    run.end_step(run.wants_energy() ? std::optional(sbx::Energy{energy()}) : std::nullopt);
+  run.no_test_steps();
+  for (sbx::Tasks tasks(run); tasks.next();) {
+    if (tasks.task() == sbx::Task::step) step(tasks.number());
+    if (tasks.task() == sbx::Task::energy) tasks.give_energy(energy());
   }
-  run.finish();
   if (rank == 0) std::printf("u = %.6f\n", u[0]);
 }
 

@@ -27,14 +27,12 @@ contains
 end module
 
 program strings
-  use, intrinsic :: iso_fortran_env, only: error_unit
   use mpi_f08
   use string_model
   implicit none
   type(sbx_run) :: run
   type(sbx_box) :: rows, columns
-  type(sbx_calibration) :: calibration
-  integer :: rank, ranks, first, last, x, y, z, restored, done, threads
+  integer :: rank, ranks, first, last, x, y, z, done, threads
 
   call MPI_Init_thread(MPI_THREAD_FUNNELED, threads)
   call MPI_Comm_rank(MPI_COMM_WORLD, rank)
@@ -55,21 +53,11 @@ program strings
   call run%protect_field("u", u, [n, n, n], rows)
   call run%protect_field("v", v, [n, n, n], rows)
 
-  call run%restore(restored)
-  if (restored > steps) then
-    write (error_unit, "(a)") "the store is past the last step"
-    call MPI_Abort(MPI_COMM_WORLD, SBX_BAD_INPUT)
-  end if
-  calibration = run%calibrate(step, energy)
-  do done = restored, steps - 1
-    call step(done)
-    if (run%wants_energy()) then
-      call run%end_step(energy())
-    else
-      call run%end_step()
-    end if
+  call run%no_test_steps()
+  do while (run%next(done))
+    if (run%task() == SBX_STEP) call step(done)
+    if (run%task() == SBX_ENERGY) call run%give_energy(energy())
   end do
-  call run%finish()
   call run%destroy()
   if (rank == 0) print "(a, f9.6)", "u = ", u(1, 1, 1)
   call MPI_Finalize()

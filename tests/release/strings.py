@@ -41,14 +41,8 @@ with sbx.exit_on_error(), sbx.Run(comm, steps=STEPS, tolerance=1e-3) as run:
     run.protect_field("u", u, (N, N, N), rows)
     run.protect_field("v", v, (N, N, N), rows)
 
-    restored = run.restore()
-    if restored > STEPS:
-        raise sbx.Error("the store is past the last step", sbx.Exit.BAD_INPUT)
-    run.calibrate(step, energy)
-    for done in range(restored, STEPS):
-        step(done)
-        run.end_step(energy() if run.wants_energy() else None)
-    run.finish()
+    run.no_test_steps()
+    run.solve(step, energy)
 
 if comm.rank == 0:
     print(f"u = {u[0, 0, 0]:.6f}")

@@ -28,9 +28,10 @@ def root(release: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
 
 
 @pytest.fixture(scope="module")
-def raw(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    return solve(RUN, tmp_path_factory.mktemp("raw"), [1, 1], None, compress="off",
-                 positions="nearest", **WAVE_KEYS)
+def raws(tmp_path_factory: pytest.TempPathFactory) -> dict[str, Path]:
+    return {positions: solve(RUN, tmp_path_factory.mktemp("raw"), [1, 1], None, compress="off",
+                             positions=positions, **WAVE_KEYS)
+            for positions in ("nearest", "exact")}
 
 
 def test_its_stores_and_archives_export_whole(root: Path) -> None:
@@ -41,7 +42,8 @@ def test_its_stores_and_archives_export_whole(root: Path) -> None:
 
 
 @from_either
-def test_sbx_wave_resumes(root: Path, raw: Path, source: str) -> None:
+def test_sbx_wave_resumes(release: str, root: Path, raws: dict[str, Path], source: str) -> None:
+    raw = raws["exact" if release >= "0.6" else "nearest"]
     shutil.rmtree(root / "wave" / ("archive" if source == "stores" else "stores"))
     run(wave(root / "wave", 2))
     out = root / "wave/out"

@@ -1,6 +1,6 @@
 """The programs of 0.4's manual are still right, with no change but the upgrade steps.
 
-v04 has its examples as they were published, and its other loops and operators in manual.cpp.
+v04 has its examples, and its other loops and operators in manual.cpp.
 """
 import shutil
 from pathlib import Path
@@ -17,18 +17,12 @@ HERE = Path(__file__).parent / "v04"
 BUILT = BUILD / "tests/release/v04"
 PROGRAMS = [
     *(pytest.param([BUILT / f"v04_{name}"], id=name)
-      for name in ("strings_cpp", "strings_c", "strings_fortran", "held_c", "held_fortran")),
+      for name in ("strings_cpp", "strings_c", "strings_fortran")),
     pytest.param([PYTHON, HERE / "strings.py"], id="strings_python"),
 ]
 SOLVE = """run.solve(advance=advance, energy=energy,
               traces=sbx.Traces(receivers, lambda: [u.flat[i] for i in receivers]))"""
-HELD = SOLVE.replace("solve", "begin") + """
-    while True:
-        while run.step():
-            pass
-        if run.audit():
-            break
-    run.finish()"""
+WITH_OUTPUT = "run.no_inputs(); " + SOLVE.replace("advance=", "after_step=int, advance=")
 pytestmark = needs_open_mpi
 
 
@@ -40,14 +34,14 @@ def test_an_example_runs_and_resumes_on_other_ranks(program: Command, tmp_path: 
     assert any('"restored"' in log.read_text() for log in tmp_path.rglob("events.jsonl"))
 
 
-@pytest.mark.parametrize("loop", [SOLVE, "run.no_inputs(); " + HELD], ids=["solve", "held"])
+@pytest.mark.parametrize("loop", [SOLVE, WITH_OUTPUT], ids=["solve", "output"])
 def test_a_python_loop_is_compressed(tmp_path: Path, loop: str) -> None:
-    ratio, _ = run_edited(tmp_path, "v04/strings.py", SOLVE, loop)
+    ratio = run_edited(tmp_path, "v04/strings.py", SOLVE, loop)
     assert ratio > 2
 
 
-@pytest.mark.parametrize("loop, operator", [("solve", "fft"), ("held", "derivatives"),
-                                            ("turns", "fft"), ("own", "derivatives")])
+@pytest.mark.parametrize("loop, operator", [("solve", "fft"), ("tasks", "derivatives"),
+                                            ("untested", "derivatives")])
 def test_a_cpp_loop_stops_and_resumes_on_fewer_ranks(tmp_path: Path, loop: str,
                                                      operator: str) -> None:
     command: Command = [BUILT / "v04_manual", loop, operator, tmp_path]
@@ -56,7 +50,7 @@ def test_a_cpp_loop_stops_and_resumes_on_fewer_ranks(tmp_path: Path, loop: str,
     angle = np.arccos(1 - (0.1 * (2 * np.pi / 32)**2 + 0.01) / 2)
     u = np.cos((np.arange(1, 101) + 0.5) * angle) / np.cos(angle / 2)
     assert [last, frame, image / np.sum(u * u)] == pytest.approx([u[99], u[9], 1], abs=2e-3)
-    assert is_lossy == (loop != "own")
+    assert is_lossy == (loop != "untested")
 
 
 def small_migration(folder: Path, *edits: tuple[str, str]) -> Command:

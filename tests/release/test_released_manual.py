@@ -13,48 +13,24 @@ from tests.support.mpirun import BUILD, PYTHON, Command, mpirun, needs_open_mpi,
 
 HERE = Path(__file__).parent
 
-LOOPS = {
-    "library": """
-    for done in range(restored, STEPS):
-        step(done)
-        run.end_step(energy() if run.wants_energy() else None)
-""",
-    "readme": """
-    for done in range(restored, STEPS):
-        step(done)
-        run.end_step(energy())
-""",
-    "audit": """
-    run.limit_error(1e-3)
-    for done in range(STEPS):
-        step(done)
-        run.end_step(energy(), 0.0)
-    assert run.audit(0)
-"""}
-SET_UP = """
-    restored = run.restore()
-    if restored > STEPS:
-        raise sbx.Error("the store is past the last step", sbx.Exit.BAD_INPUT)
-    run.calibrate(step, energy)"""
-# These replace the set-up too.
+UNTESTED = """
+    run.no_test_steps()
+    run.solve(step, energy)
+"""
 UPGRADES = {
     "solve": """
     run.solve(step, energy)
 """,
-    "held": """
+    "output": """
     run.no_inputs()
-    run.begin(step, energy)
-    while run.step():
-        pass
+    run.solve(step, energy, after_step=lambda n: None)
 """,
-    "audit": """
+    "bearable": """
     run.no_inputs()
-    run.begin(step, energy)
-    run.limit_error(1e-3)
-    for bearable in (1e-4, 1.0):
-        while run.step():
-            pass
-        assert run.audit(bearable) == (bearable == 1)
+    bearables = iter((1e-4, 1.0))
+    run.solve(step, energy, before_steps=lambda n: run.limit_error(1e-3),
+              bearable=lambda: next(bearables))
+    assert run.statistics().steps_given_up == STEPS
 """}
 PROGRAMS_OF_02 = [
     *(pytest.param([BUILD / f"tests/release/v02/v02_strings_{x}"], id=x)
@@ -64,8 +40,8 @@ PROGRAMS_OF_02 = [
 pytestmark = needs_open_mpi
 
 
-def run_edited(folder: Path, example: str, old: str = "", new: str = "") -> tuple[float, str]:
-    """Checks the answer, and returns the ratio of the exchanges and all that sbx said."""
+def run_edited(folder: Path, example: str, old: str = "", new: str = "") -> float:
+    """Checks the answer, and returns the ratio of the exchanges."""
     text = (HERE / example).read_text()
     assert old in text
     program = folder / "program.py"
@@ -73,23 +49,22 @@ def run_edited(folder: Path, example: str, old: str = "", new: str = "") -> tupl
                        .replace("tolerance=1e-3", "tolerance=1e-3, compress='always'"))
     result = mpirun([PYTHON, program])
     expect_the_analytic_answer(result.stdout)
-    return float(re.findall(r"ratio (\S+)", result.stderr)[-1]), result.stderr
+    return float(re.findall(r"ratio (\S+)", result.stderr)[-1])
 
 
-@pytest.mark.parametrize("loop", LOOPS)
-def test_a_loop_of_01_is_exact_and_says_once_how_to_upgrade(tmp_path: Path, loop: str) -> None:
-    _, said = run_edited(tmp_path, "strings.py", LOOPS["library"], LOOPS[loop])
-    assert said.count("give your step to Run::solve") == 1
+def test_a_loop_of_01_is_exact_with_no_test_steps(tmp_path: Path) -> None:
+    check = "    assert run.statistics().error_estimate == run.statistics().lossy_uses == 0\n"
+    run_edited(tmp_path, "strings.py", UNTESTED, UNTESTED + check)
 
 
 @pytest.mark.parametrize("upgrade", UPGRADES)
 def test_its_upgrade_is_compressed(tmp_path: Path, upgrade: str) -> None:
-    ratio, _ = run_edited(tmp_path, "strings.py", SET_UP + LOOPS["library"], UPGRADES[upgrade])
+    ratio = run_edited(tmp_path, "strings.py", UNTESTED, UPGRADES[upgrade])
     assert ratio > 2
 
 
 def test_the_example_of_02_is_compressed_as_it_is(tmp_path: Path) -> None:
-    ratio, _ = run_edited(tmp_path, "v02/strings.py")
+    ratio = run_edited(tmp_path, "v02/strings.py")
     assert ratio > 2
 
 

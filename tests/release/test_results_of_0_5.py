@@ -1,8 +1,8 @@
 """Stores of 0.5 that may hold a wrong result. Each was made on two machines of one rank.
 
-Release 0.5 made outputs.tar.xz with v05/outputs.py, in 15 steps. Commit 56ff7b1a made lone.tar.xz
-with v05/lone.py. Release 0.5 made stages.tar.xz with v05/stages.py, and 3 steps. It made
-movie.tar.xz with a lossy v05/movie.py, and two_frames.tar.xz likewise.
+Release 0.5 made outputs.tar.xz with v05/outputs.py, in 15 steps. It made stages.tar.xz with
+v05/stages.py, and 3 steps. It made movie.tar.xz with a lossy v05/movie.py in a held loop, and
+two_frames.tar.xz likewise.
 """
 import shutil
 from pathlib import Path
@@ -37,17 +37,11 @@ def test_a_run_follows_an_earlier_one_that_this_release_has_stepped(
 
 def test_a_second_pass_begins_in_a_start_that_stores_its_first_frames(tmp_path: Path) -> None:
     shutil.unpack_archive(HERE / "movie.tar.xz", tmp_path)
-    for code in 75, 0:
-        mpirun([PYTHON, HERE / "movie.py", tmp_path / "out", "off"], (1, 1), code)
+    result = mpirun([PYTHON, HERE / "movie.py", tmp_path / "out", "off"], (1, 1))
+    assert "starts over" in result.stderr
 
 
 def test_frame_0_does_not_show_that_it_was_the_only_first_frame(tmp_path: Path) -> None:
     shutil.unpack_archive(HERE / "two_frames.tar.xz", tmp_path)
-    for code in 75, 0:
-        mpirun([PYTHON, HERE / "two_frames.py", tmp_path / "out", "off"], (1, 1), code)
-
-
-def test_a_save_with_no_turns_is_not_taken_for_the_top_of_one(tmp_path: Path) -> None:
-    shutil.unpack_archive(HERE / "lone.tar.xz", tmp_path)
-    result = mpirun([PYTHON, HERE / "lone.py", tmp_path / "out", "turns"], (1, 1), 64)
-    assert "saved at step 2 with no Turns" in result.stderr
+    result = mpirun([PYTHON, HERE / "two_frames.py", tmp_path / "out", "off"], (1, 1))
+    assert "starts over" in result.stderr

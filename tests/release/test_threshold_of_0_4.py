@@ -1,6 +1,6 @@
 """A store of 0.4 that was finished early does not say whether its loop had ended for good.
 
-v04/threshold.py made it on two machines of one rank each, with a threshold of 4.
+v04/threshold.py made it in a held loop, on two machines of one rank each, with a threshold of 4.
 """
 import shutil
 from pathlib import Path
@@ -23,8 +23,8 @@ def start(out: Path, words: str, code: int = 0) -> Result:
     return mpirun([PYTHON, HERE / "threshold.py", out, *words.split()], (1, 1), code)
 
 
-def test_a_further_term_is_refused_and_a_test_before_the_step_is_right(out: Path) -> None:
-    assert "Test whether the loop is over before each step" in start(out, "4 after", 64).stderr
+def test_a_further_term_is_refused_and_a_lower_last_step_is_right(out: Path) -> None:
+    assert "Test whether the loop is over before each step" in start(out, "6 after", 64).stderr
     assert start(out, "4 before").stdout.split() == ["4", "10"]
 
 
@@ -37,6 +37,6 @@ def test_a_job_that_takes_some_steps_in_each_start_goes_on(out: Path) -> None:
 
 def test_the_refusal_outlasts_a_save(out: Path) -> None:
     text = (HERE / "threshold.py").read_text()
-    saving = text.replace("break", "run.save_next(), run.step(), sys.exit()")
+    saving = text.replace("run.end_here(", "run.save_next() if steps_done == 6 else sys.exit(); (")
     mpirun([PYTHON, "-c", saving, out, "6", "after"], (1, 1))
-    assert "start over with a new folder" in start(out, "4 before", 64).stderr
+    assert "start over with a new folder" in start(out, "4 after", 64).stderr

@@ -52,7 +52,7 @@ def migrate(shot_x: int, folder: Path, bound: float) -> Array:
                                ((0, first, 0), u[:1].shape), bound=bound, floor=1)
         data = sbx.Series(run, "data", u.dtype, (1, NX, 1), ((0, first, 0), (1, end - first, 1)))
 
-        for step in range(run.restore(), 2 * STEPS):
+        def take(step: int) -> None:
             if step < STEPS:  # Forwards: store the wavefield, and record the reflections.
                 advance(u, previous)
                 q = (np.pi * (PEAK_HZ * DT_S * step - 1.2))**2
@@ -67,9 +67,11 @@ def migrate(shot_x: int, folder: Path, bound: float) -> Array:
                 advance(u[:1], previous[:1])
                 u[0, :, SURFACE] += data.read(time).ravel() * near
                 if time % EVERY == 0:
-                    image += wavefield.read(time)[0] * u[0]
-            run.end_step()
-        run.finish()
+                    image[...] += wavefield.read(time)[0] * u[0]
+
+        run.no_inputs()
+        run.no_test_steps()
+        run.solve(take)
     return np.array(image)
 
 

@@ -1,9 +1,10 @@
-// The loops and operators that the manual of 0.4 shows, around a standing wave.
+// The operators that the manual of 0.4 shows, and its loops after their upgrade,
+// around a standing wave.
 //
-//     v04_manual solve|held|turns|own fft|derivatives FOLDER STEP_TO_STOP_AT
+//     v04_manual solve|tasks|untested fft|derivatives FOLDER STEP_TO_STOP_AT
 //
 // It prints the last u, its frame of step 10 and the sum of u^2, at the first node, and whether the
-// run was lossy. With UPGRADE defined as nothing, it builds against 0.4.
+// run was lossy.
 #include <mpi.h>
 
 #include <cmath>
@@ -18,10 +19,6 @@
 #include <sbx/series.hpp>
 #include <string>
 #include <vector>
-
-#ifndef UPGRADE
-#define UPGRADE(...) __VA_ARGS__
-#endif
 
 namespace {
 
@@ -58,7 +55,7 @@ struct Wave {
     }
     run.protect(sbx::Field<double>{.name = "u", .values = u, .grid = grid, .box = box});
     run.protect(sbx::Field<double>{.name = "v", .values = v, .grid = grid, .box = box});
-    UPGRADE(run.no_inputs();)
+    run.no_inputs();
   }
 
   double pull(std::size_t i) const { return 0.1 * force[i] - 0.01 * u[i]; }
@@ -98,46 +95,27 @@ void simulate(const std::string& loop, sbx::Method method, const std::string& fo
                    std::memcpy(&share, saved.data(), sizeof share);
                    image += share;
                  }};
-  UPGRADE(sum.per_rank = sbx::PerRank::share;)
+  sum.per_rank = sbx::PerRank::share;
   run.protect(sum);
   sbx::Series<double> wavefield(run,
                                 {.name = "frames", .grid = grid, .box = wave.box, .bound = 1e-4});
-  const auto write_output = [&](std::int64_t n, const Wave& other) {
-    if (rank == 0) image += wave.u[0] * other.u[0];
+  const auto write_output = [&](std::int64_t n) {
+    if (rank == 0) image += wave.u[0] * wave.u[0];
     if (n % 10 == 0) wavefield.append(n, wave.u);
     if (n == stop_at) std::raise(SIGUSR1);
   };
 
   if (loop == "solve") {
     sbx::Solver solver = wave.solver();
-    solver.after_step = [&](std::int64_t n) { write_output(n, wave); };
+    solver.after_step = write_output;
     run.solve(solver);
-  } else if (loop == "held") {
-    run.begin(wave.solver());
-    do {
-      while (run.step()) write_output(run.steps_done(), wave);
-    } while (!run.audit());
-    run.finish();
-  } else if (loop == "turns") {
-    Wave receiver(folder + "/receiver", method, rank);
-    run.begin(wave.solver());
-    receiver.run.begin(receiver.solver());
-    UPGRADE(sbx::Turns turns(run, receiver.run);)
-    while (UPGRADE(turns.next() &&)(int{run.step()} & int{receiver.run.step()}) != 0)
-      write_output(run.steps_done(), receiver);
-    receiver.run.finish();
-    run.finish();
   } else {
-    auto step = run.restore();
-    run.calibrate({.step = [&](auto) { wave.take_step(); },
-                   .energy = [&] { return wave.energy(); },
-                   .last_step = steps});
-    for (; step < steps; ++step) {
-      wave.take_step();
-      write_output(step + 1, wave);
-      run.end_step();
+    if (loop == "untested") run.no_test_steps();
+    for (sbx::Tasks tasks(run, {.source_count = 0}); tasks.next();) {
+      if (tasks.task() == sbx::Task::step) wave.take_step();
+      if (tasks.task() == sbx::Task::energy) tasks.give_energy(wave.energy());
+      if (tasks.task() == sbx::Task::output) write_output(tasks.number());
     }
-    run.finish();
   }
   std::vector<double> frame(wave.u.size());
   wavefield.read(10, wave.box, frame);

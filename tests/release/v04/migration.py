@@ -91,13 +91,14 @@ def correlate(run: sbx.Run, wavefield: sbx.Series, data: NDArray[np.float64]) ->
     # The image is a result, not state. After a restart on fewer ranks, one gets several shares.
     run.protect_bytes("image", image.tobytes,
                       lambda saved: np.add(image, np.ndarray(image.shape, "f4", saved), out=image))
-    run.begin(sources=lambda step: np.asarray(data[-1 - step]),
-              advance=waves.advance, energy=waves.energy)
-    while run.step():
-        time = STEPS - run.steps_done()
+
+    def add(steps_done: int) -> None:
+        time = STEPS - steps_done
         if time % EVERY == 0:
             image[first:end] += wavefield.read(time)[0] * waves.u[0]
-    run.finish()
+
+    run.solve(sources=lambda step: np.asarray(data[-1 - step]),
+              advance=waves.advance, energy=waves.energy, after_step=add)
     return image
 
 

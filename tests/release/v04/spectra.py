@@ -29,12 +29,14 @@ with sbx.exit_on_error(), sbx.Run(MPI.COMM_WORLD, steps=20, checkpoint_folder=fo
         pattern = whole[np.ix_(*map(fft.indices, range(3)))].reshape(box.extent)
     psi = np.zeros(box.extent, complex)
     run.protect_field("psi", psi, GRID, box, **declaration)
-    for step in range(run.restore(), last_step):
-        psi += pattern
+
+    def take(step: int) -> None:
+        psi[...] += pattern
         if use != "unplanned":
             fft.forward(psi if use == "itself" else 0 * psi, np.zeros(fft.spectrum_shape, complex))
         elif step >= 5:
             fft.backward(psi.reshape(fft.spectrum_shape), np.zeros_like(psi))
-        run.end_step()
-    run.finish()
+
+    run.no_test_steps()
+    run.solve(take, last_step=last_step)
 assert np.array_equal(psi, last_step * pattern)

@@ -43,15 +43,6 @@ for shot in map(int, shots):
                           lambda saved: np.maximum(stack, np.frombuffer(saved[-8:]), out=stack),
                           **copy)
         run.protect_bytes("log", lambda: b"".join(log), log.append, **note)
-        if habit != "loops":
-            run.solve(step, energy, after_step=add)
-            continue
-        done = run.restore()
-        run.calibrate(step, energy, last_step=STEPS)
-        for n in range(done, STEPS):
-            step(n)
-            add(n + 1)
-            run.end_step()
-        run.finish()
+        run.solve(step, energy, after_step=add)
 if comm.rank == 0:
     print(int(stack[0]))

@@ -17,11 +17,11 @@ with sbx.exit_on_error(), sbx.Run(
     run.protect_field("u", u, *where)
     run.no_inputs()
     movie = sbx.Series(run, "movie", u.dtype, *where)
-    if run.begin(advance=lambda _: plan.exchange(u.copy(), u),
-                 energy=lambda: float(np.sum(u * u))) == 0:
-        movie.append(1, u)
-    while run.step() or not run.audit():
-        if run.steps_done() == 100:
-            movie.append(2, u)
-    run.finish()
+
+    def prepare(steps_done: int) -> None:
+        if steps_done == 0:
+            movie.append(1, u)
+
+    run.solve(advance=lambda _: plan.exchange(u.copy(), u), energy=lambda: float(np.sum(u * u)),
+              before_steps=prepare, after_step=lambda n: movie.append(2, u) if n == 100 else None)
     assert movie.steps == [1, 2]

@@ -22,7 +22,7 @@ from pathlib import Path
 from .judge import shares_of_limits
 from .problem import Job
 
-JOBS = ("survey", "scratch", "migration", "turns", "inversion", "split")
+JOBS = ("survey", "scratch", "migration", "product", "inversion", "split")
 LAUNCHERS = ("mpirun", "supervise", "run")
 MOST_COMMANDS, PATIENCE_S = 10, 100
 ENVIRONMENT = {"OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
@@ -162,7 +162,7 @@ def main() -> int:
     parser.add_argument("--build", type=Path, required=True, help="with scratch_survey built")
     parser.add_argument("--seeds", type=int, nargs="+", default=(0, 7, 14, 9, 4, 17),
                         help="default: each job once, and each launcher twice")
-    parser.add_argument("--job", choices=(*JOBS, "turns_audited"), help="default: by the seed")
+    parser.add_argument("--job", choices=JOBS, help="default: by the seed")
     parser.add_argument("--at-once", type=int, default=1)
     options = parser.parse_args()
     run = functools.partial(run_trial, build=options.build.resolve(), name=options.job)

@@ -138,12 +138,12 @@ def split(job: Job, out: Path) -> None:
     WORLD.Barrier()
 
 
-def record(waves: Waves) -> tuple[sbx.Series, Array]:
+def record(waves: Waves, every: int = EVERY) -> tuple[sbx.Series, Array]:
     """Solves a shot, with its wavefield in a series."""
     frames = sbx.Series(waves.run, "u", np.float32, GRID, waves.box, floor=1, bound=1e-4)
 
     def store(steps_done: int) -> None:
-        if steps_done % EVERY == 0:
+        if steps_done % every == 0:
             frames.append(steps_done, waves.u)
 
     waves.run.solve(**waves.solver(waves.job.wavelet), after_step=store)
@@ -176,14 +176,13 @@ def gradient(job: Job, out: Path, iteration: int, model: Array) -> Array:
         back = Waves(job, out / f"back{iteration}", 2 * iteration + 1, "plans", model, RECEIVERS_X)
         with back.run as run:
             image = SummedImage(back)
-            run.begin(**back.solver(data[::-1].__getitem__), before_steps=image.before_steps)
-            while True:
-                while run.step():
-                    if (run.steps_done() - 1) % EVERY == 0:
-                        image.mine += frames.read(STEPS + 1 - run.steps_done()) * back.u
-                if run.audit():
-                    break
-            run.finish()
+
+            def add(steps_done: int) -> None:
+                if (steps_done - 1) % EVERY == 0:
+                    image.mine += frames.read(STEPS + 1 - steps_done) * back.u
+
+            run.solve(**back.solver(data[::-1].__getitem__), before_steps=image.before_steps,
+                      after_step=add)
             total = image.total()
             back.write(image=total)
     return total
@@ -196,29 +195,20 @@ def inversion(job: Job, out: Path) -> None:
         model = updated(model, gradient(job, out, iteration, model))
 
 
-def turns(job: Job, out: Path, audits: bool = False) -> None:
-    """Two runs are stepped in turn, and the second holds the image of their product."""
+def product(job: Job, out: Path) -> None:
+    """The second run sums the product of its field and the first one's, in every step."""
     first = Waves(job, out / "shot0", 0, "derivatives", job.model(), SHOTS_X[:1])
-    second = Waves(job, out / "shot1", 1, "fft", job.model(), SHOTS_X[1:2])
-    with first.run, second.run:
-        image = SummedImage(second)
-        first.run.begin(**first.solver(job.wavelet))
-        second.run.begin(**second.solver(job.wavelet), before_steps=image.before_steps)
-        group = sbx.Turns(first.run, second.run)
-        while True:
-            while group.next() and first.run.step() | second.run.step():
-                image.mine += first.u * second.u
-            if not audits or first.run.audit() & second.run.audit():
-                break
-        first.run.finish()
-        second.run.finish()
-        first.write()
-        second.write(image=image.total())
+    with first.run:
+        frames, _ = record(first, every=1)
+        second = Waves(job, out / "shot1", 1, "fft", job.model(), SHOTS_X[1:2])
+        with second.run as run:
+            image = SummedImage(second)
 
+            def add(steps_done: int) -> None:
+                image.mine += frames.read(steps_done) * second.u
 
-def turns_audited(job: Job, out: Path) -> None:
-    """The same, with its second passes in the same start."""
-    turns(job, out, audits=True)
+            run.solve(**second.solver(job.wavelet), before_steps=image.before_steps, after_step=add)
+            second.write(image=image.total())
 
 
 if __name__ == "__main__":
@@ -226,6 +216,6 @@ if __name__ == "__main__":
     values: list[Any] = [type(default)(word) for default, word in zip(Job(), words)]
     jobs: dict[str, Callable[[Job, Path], None]] = {
         "survey": survey, "split": split, "migration": migration, "inversion": inversion,
-        "turns": turns, "turns_audited": turns_audited}
+        "product": product}
     with sbx.exit_on_error():
         jobs[name](Job(*values), Path(folder))

@@ -31,7 +31,7 @@ def shares_of_limits(name: str, job: Job, out: Path) -> dict[str, float]:
         errors.update({f"{run} {what}": error / job.tolerance for what, error in each.items()})
         return found
 
-    model, in_turn = job.model(), name.startswith("turns")
+    model, is_product = job.model(), name == "product"
     if name in ("migration", "inversion"):
         for i in range(2 if name == "inversion" else 1):
             forward = Reference(model, SHOTS_X[:1], job.wavelet, job.mirror(2 * i))
@@ -41,8 +41,8 @@ def shares_of_limits(name: str, job: Job, out: Path) -> dict[str, float]:
             model = updated(model, compare(f"back{i}", back, image)["image"])
         return errors
     shots = [Reference(model, (x,), job.wavelet, job.mirror(i))
-             for i, x in enumerate(SHOTS_X[:2] if in_turn else SHOTS_X)]
+             for i, x in enumerate(SHOTS_X[:2] if is_product else SHOTS_X)]
     for i, shot in enumerate(shots):
-        has_image = in_turn and i == 1
+        has_image = is_product and i == 1
         compare(f"shot{i}", shot, np.sum(shots[0].fields * shot.fields, 0) if has_image else None)
     return errors

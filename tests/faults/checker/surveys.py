@@ -16,8 +16,8 @@ from tests.faults.harness.survey_plan import Plan
 
 Record = dict[str, Any]
 
-# A product of two fields, each within the tolerance in another norm. One step too many, too few
-# or out of turn is over this.
+# A product of two fields, each within the tolerance in another norm. One step too many or too few
+# is over this.
 IMAGE_TOLERANCE = 4 * TOLERANCE
 CHECKPOINT_TOLERANCE = 1e-4  # the default
 
@@ -53,7 +53,6 @@ def check_checkpoint(decoded: Array, state: Array, roundings: int, verdict: Verd
 
 def _check_starts(records: list[Record], plan: Plan, verdict: Verdict) -> None:
     first: dict[str, Record] = {}
-    cuts: dict[int, int] = {}
     answered = set()
     for record in records:
         shot = record["shot"]
@@ -66,11 +65,6 @@ def _check_starts(records: list[Record], plan: Plan, verdict: Verdict) -> None:
             continue
         verdict.require(shot not in answered or record["step"] == plan.steps, "promise 1",
                         f"{shot} had finished, and begins at step {record['step']}")
-        if plan.shape == "in_turn":
-            cut = cuts.setdefault(record["start"], record["step"])
-            verdict.require(cut == record["step"], "one cut",
-                            f"runs in turn resume at steps {cut} and {record['step']}")
-    verdict.counts["cuts"] += len(cuts)
 
 
 def _energy(state: Array) -> float:
@@ -109,10 +103,7 @@ def _check_answer(record: Record, truth: Array, plan: Plan, lossless: bool,
 
 def _check_image(image: Array, first: Array, second: Array, plan: Plan, lossless: bool,
                  verdict: Verdict) -> None:
-    if plan.shape == "in_turn":
-        true = (first[1:] * second[1:]).sum(0)
-    else:
-        true = (first[::-1] * second)[FRAME_STEPS:-1:FRAME_STEPS].sum(0)
+    true = (first[::-1] * second)[FRAME_STEPS:-1:FRAME_STEPS].sum(0)
     error = float(np.linalg.norm(image - true) / np.linalg.norm(true))
     verdict.require(error <= (1e-12 if lossless else IMAGE_TOLERANCE), "promise 5",
                     f"the image is off by {error:.2e}")

@@ -120,10 +120,14 @@ class Numbered(Strings):
 
 
 class Held(Strings):
+    """It holds the loop, and asks for tasks."""
+
     loop = "held"
 
 
 class OwnLoop(Strings):
+    """Its loop of tasks has no test steps."""
+
     loop = "own"
 
 

@@ -2,7 +2,8 @@
  *
  *     strings OUT COMPRESS EVERY_STEPS COPIES DAMPING ODD_DAMPING LOOP TRANSPOSES FINGERPRINT
  *
- * One string has ODD_DAMPING. LOOP is solve, numbered (a step that takes its number), held or own.
+ * One string has ODD_DAMPING. LOOP is solve, numbered (a step that takes its number), held (the
+ * loop of tasks) or own (the same, with no test steps).
  * TRANSPOSES is plans, or for the preload library fftw or fftw_in_place. The states go into a
  * lossless series, from which OUT/states.f64 is written at the end. */
 #include <fftw3-mpi.h>
@@ -110,38 +111,48 @@ static void write_states(void) {
   MPI_File_close(&file);
 }
 
-static void hold_the_loop(const sbx_solver* solver) {
-  int64_t steps_done = 0;
-  sbx_check(sbx_begin(run, solver, &steps_done));
-  for (int taken = 0, passed = 0; !passed;) {
-    sbx_check(sbx_step(run, &taken));
-    sbx_check(taken ? append(NULL, sbx_steps_done(run)) : sbx_audit(run, HUGE_VAL, &passed));
+/* It reads its series before the run's end, unless an earlier start has taken the last step. */
+static void take_tasks(int has_tests) {
+  sbx_task_options options = sbx_default_task_options();
+  options.energy = has_tests;
+  if (has_tests) options.source_count = 1;
+  if (!has_tests) sbx_check(sbx_no_test_steps(run));
+  sbx_check(sbx_plan_tasks(run, &options));
+  int has_written = 0;
+  sbx_task task = SBX_NO_TASK;
+  for (int64_t n = 0; sbx_check(sbx_next(run, &task, &n)), task != SBX_NO_TASK;) {
+    double value = 0;
+    if (task == SBX_SOURCES) {
+      sources(NULL, n, &value);
+      sbx_check(sbx_give_sources(run, &value, 1));
+    } else if (task == SBX_ENERGY) {
+      energy(NULL, &value);
+      sbx_check(sbx_give_energy(run, value, NULL));
+    } else if (task == SBX_OUTPUT) {
+      append(NULL, n);
+      has_written = n == STEPS;
+      if (has_written) write_states();
+    } else if (has_tests) {
+      sbx_check(sbx_get_amplitudes(run, &value, 1));
+      advance(NULL, &value);
+    } else {
+      step(NULL, n);
+    }
   }
-}
-
-static void step_alone(void) {
-  int64_t steps_done = 0;
-  sbx_check(sbx_restore(run, &steps_done));
-  while (steps_done < STEPS) {
-    step(NULL, steps_done);
-    sbx_check(sbx_end_step(run, NULL, NULL));
-    append(NULL, ++steps_done);
-  }
+  if (!has_written) write_states();
 }
 
 static void take_steps(const char* loop) {
-  sbx_solver solver = {.energy = energy, .advance = advance, .sources = sources, .source_count = 1};
-  if (!strcmp(loop, "numbered")) solver = (sbx_solver){.step = step, .energy = energy};
   sbx_check(sbx_no_inputs(run));
-  if (strcmp(loop, "held") != 0 && strcmp(loop, "own") != 0) {
-    solver.after_step = append;
-    sbx_check(sbx_solve(run, &solver));
-    write_states();
+  if (!strcmp(loop, "held") || !strcmp(loop, "own")) {
+    take_tasks(!strcmp(loop, "held"));
     return;
   }
-  strcmp(loop, "own") ? hold_the_loop(&solver) : step_alone();
+  sbx_solver solver = {.energy = energy, .advance = advance, .sources = sources, .source_count = 1};
+  if (!strcmp(loop, "numbered")) solver = (sbx_solver){.step = step, .energy = energy};
+  solver.after_step = append;
+  sbx_check(sbx_solve(run, &solver));
   write_states();
-  sbx_check(sbx_finish(run));
 }
 
 static void plan(sbx_box rows, const char* transposes) {

@@ -1,4 +1,4 @@
-! The strings of strings.c in a held loop, which writes each state as it comes. They lie along z.
+! The strings of strings.c, along z, in a loop of tasks that writes each state as it comes.
 ! Usage: strings OUT COMPRESS EVERY_STEPS COPIES DAMPING ODD_DAMPING
 module faulted_strings
   use sbx
@@ -49,9 +49,9 @@ program strings
   type(sbx_box) :: rows
   type(MPI_File) :: file
   character(4096) :: out
-  integer :: rank, ranks, first, last, x, y, z
+  integer :: rank, ranks, first, last, x, y, z, done
   integer(MPI_OFFSET_KIND) :: at
-  logical :: passed = .false.
+  real(8) :: amplitudes(1)
 
   call MPI_Init()
   call MPI_Comm_rank(MPI_COMM_WORLD, rank)
@@ -77,21 +77,30 @@ program strings
   call run%protect_field("v", v, [n, n, n], rows, SBX_NORM_ENERGY, weights=[0.5d0])
 
   call run%no_inputs()
-  call run%begin(sources=sources, source_count=1, advance=advance, energy=energy)
-  call MPI_File_open(MPI_COMM_SELF, trim(out) // "/states.f64", MPI_MODE_CREATE + MPI_MODE_WRONLY, &
-    MPI_INFO_NULL, file)
-  do while (.not. passed)
-    do while (run%step())
-      if (mod(run%steps_done(), frame_steps) /= 0) cycle
-      at = 8 * n**2 * (2 * n * (run%steps_done() / frame_steps - 1) + first - 1)
+  call run%plan_tasks(source_count=1, start=.true.)
+  file = MPI_FILE_NULL
+  do while (run%next(done))
+    select case (run%task())
+    case (SBX_START)
+      if (file == MPI_FILE_NULL) call MPI_File_open(MPI_COMM_SELF, trim(out) // "/states.f64", &
+        MPI_MODE_CREATE + MPI_MODE_WRONLY, MPI_INFO_NULL, file)
+    case (SBX_SOURCES)
+      call sources(done, amplitudes)
+      call run%give_sources(amplitudes)
+    case (SBX_STEP)
+      call run%get_amplitudes(amplitudes)
+      call advance(amplitudes)
+    case (SBX_ENERGY)
+      call run%give_energy(energy())
+    case (SBX_OUTPUT)
+      if (mod(done, frame_steps) /= 0) cycle
+      at = 8 * n**2 * (2 * n * (done / frame_steps - 1) + first - 1)
       call MPI_File_write_at(file, at, u, size(u), MPI_REAL8, MPI_STATUS_IGNORE)
       call MPI_File_write_at(file, at + 8 * n**3, v, size(v), MPI_REAL8, MPI_STATUS_IGNORE)
       call run%keep("u", u, [n, n, n], rows)  ! It waits for the disks, so few saves are skipped.
       call run%keep("v", v, [n, n, n], rows)
-    end do
-    call run%audit(passed=passed)
+    end select
   end do
-  call run%finish()
   call run%destroy()
   call MPI_File_close(file)
   call MPI_Finalize()

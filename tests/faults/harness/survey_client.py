@@ -92,11 +92,6 @@ class Shot:
         self.run.solve(**self.solver(), before_steps=self.began, after_step=self.stepped)
         return self.hand_back()
 
-    def step(self) -> bool:
-        if taken := self.run.step():
-            self.stepped(self.run.steps_done())
-        return taken
-
     def protect_image(self, adds: bool) -> Array:
         """With `adds` it loads as examples/migration.py does, which serves any rank count."""
         self.image = image = np.zeros(GRID)
@@ -165,55 +160,33 @@ def chained() -> None:
             state, _ = shot.solve()
 
 
-def in_turn() -> None:
-    with shot_number(0) as first, shot_number(1) as second:
-        image = second.protect_image(adds=True)
-        for shot in first, second:
-            shot.began(shot.run.begin(**shot.solver()))
-        turns = sbx.Turns(first.run, second.run)
-        while turns.next() and first.step() & second.step():
-            image += first.fields[0] * second.fields[0]
-        for shot in first, second:
-            while shot.step():
-                pass
-            shot.run.finish()
-        for shot in first, second:
-            shot.hand_back()
-
-
-def migration(audits: bool = False) -> None:
+def migration(adds: bool = True) -> None:
     """The second shot sends the first one's trace back, and reads its frames, last first."""
     with shot_number(0) as forward:
         _, traces = forward.solve()
         with shot_number(1, amplitudes=0.01 * traces[::-1, 0]) as backward:
-            image = backward.protect_image(adds=not audits)
-            backward.began(backward.run.begin(**backward.solver()))
-            while True:
-                while backward.step():
-                    if (left := PLAN.steps - backward.run.steps_done()) % FRAME_STEPS == 0 < left:
-                        image += forward.series[0].read(left) * backward.fields[0]
-                if not audits or backward.run.audit():
-                    break
-            backward.run.finish()
+            image = backward.protect_image(adds)
+
+            def add(step: int) -> None:
+                backward.stepped(step)
+                if (left := PLAN.steps - step) % FRAME_STEPS == 0 < left:
+                    image[...] += forward.series[0].read(left) * backward.fields[0]
+
+            backward.run.solve(**backward.solver(), before_steps=backward.began, after_step=add)
             backward.hand_back()
 
 
 def audited_migration() -> None:
-    migration(audits=True)
+    """Its image can be put back to 0, so a second pass needs no new start."""
+    migration(adds=False)
 
 
 def own_loop() -> None:
-    """sbx does not step it, and each array is kept after `end_step`."""
+    """sbx takes no test steps."""
     for number in range(PLAN.shots):
         with shot_number(number) as shot:
-            shot.run.record(shot.traces)
-            shot.began(done := shot.run.restore())
-            for step in range(done, PLAN.steps):
-                shot.advance(shot.amplitudes[step:step + 1])
-                shot.run.end_step()
-                shot.stepped(step + 1)
-            shot.run.finish()
-            shot.hand_back()
+            shot.run.no_test_steps()
+            shot.solve()
 
 
 with sbx.exit_on_error():

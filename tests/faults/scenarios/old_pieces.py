@@ -78,7 +78,7 @@ def disks_die_in_turn(trial: Trial, item: str) -> None:
     trial.finish(0)
 
 
-@scenario(machine=[0, 2], shape=["migration", "in_turn", "chained"])
+@scenario(machine=[0, 2], shape=["migration", "chained"])
 def disk_dies_in_a_survey(trial: Trial, machine: int, shape: str) -> None:
     launch(trial, Nodes, PLANS[shape], "shot1-50", machines=5)
     trial.fail_disk(machine)

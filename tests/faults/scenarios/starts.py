@@ -1,4 +1,5 @@
 """Faults before a Run exists and after its end, and who may resume a store with no fingerprint."""
+import shutil
 import signal
 import time
 
@@ -81,7 +82,8 @@ def no_fingerprint_own_restart(trial: Trial, fault: str) -> None:
 
 @scenario(kind=[Nodes, Supervise, Mpirun])
 def no_fingerprint_given_again(trial: Trial, kind: type[Job]) -> None:
-    """sbx cannot know that the store is this problem's. It refuses, and loses nothing."""
+    """The program is then built anew, so sbx cannot know that the store is this problem's. It
+    refuses, and loses nothing."""
     client = with_nothing_to_compare(trial)
     trial.launch(kind)
     trial.running()
@@ -89,6 +91,9 @@ def no_fingerprint_given_again(trial: Trial, kind: type[Job]) -> None:
     trial.kill_all()
     saved = {name: copies for name, copies in contents(trial).items()
              if name.startswith(str(trial.saved()[-1]))}
+    client.program = [shutil.copy(client.program[0], trial.site.root)]
+    with open(client.program[0], "ab") as program:
+        program.write(b"edited")
     trial.start()
     trial.finish(BAD_INPUT)
     trial.expect("fingerprint" in trial.logs(), "the refusal does not ask for a fingerprint")

@@ -1,4 +1,4 @@
-"""Jobs of many Runs: one after another, side by side, chained, and stepped in turn."""
+"""Jobs of many Runs: one after another, side by side, chained, and as a migration."""
 import signal
 import time
 from dataclasses import replace
@@ -18,7 +18,6 @@ PLANS = {
     "side_by_side": Plan("side_by_side", 4),
     "chained": Plan("chained", 3),
     "migration": Plan("migration", 2),
-    "in_turn": Plan("in_turn", 2),
 }
 # Where the second shot is: in its checks, at a step, past its end but open, and closed.
 MOMENTS = ["checks", "70", "finished", "closed"]
@@ -75,7 +74,7 @@ def survey(trial: Trial, shape: str, fault: str) -> None:
 def survey_killed_again_and_again(trial: Trial, shape: str, kind: type[Job]) -> None:
     """At each moment of a shot, and in a save. The finished job is then given again."""
     hold_at(trial, "shot1-50", "other team")  # Side by side, it could finish first.
-    launch(trial, kind, PLANS[shape], "shot0-50" if shape != "in_turn" else "shot0-checks")
+    launch(trial, kind, PLANS[shape], "shot0-50")
     for moment in MOMENTS:
         restart_and_go_to(trial, f"shot1-{moment}")
         trial.probe.drop("other team")
@@ -134,7 +133,7 @@ def survey_wall_time(trial: Trial, kind: type[Job]) -> None:
 @scenario(shape=["in_order", "chained", "side_by_side", "migration", "audited_migration"],
           fault=["kill_one", "kill_all", "pause", "stop"])
 def survey_second_pass(trial: Trial, shape: str, fault: str) -> None:
-    """A migration that does not audit asks for the command again. The fault is in the new pass."""
+    """A migration whose `load` adds asks for the command again. The fault is in the new pass."""
     trial.compress = "always"
     # A chained shot has the strings of the first one.
     faint = 0 if shape == "chained" else 1
@@ -151,41 +150,9 @@ def survey_second_pass(trial: Trial, shape: str, fault: str) -> None:
                  "no step was given up")
 
 
-INTERVALS = {"same": Plan("in_turn", 2),
-             "unequal": Plan("in_turn", 2, every_steps=(20, 14)),
-             "timed": Plan("in_turn", 2, every_steps=(0,), step_s=0.005,
-                           options={"checkpoint_every_s": 0.15})}
-
-
-@scenario(intervals=INTERVALS, stage=["step", *SAVE_STAGES])
-def in_turn_killed(trial: Trial, intervals: str, stage: str) -> None:
-    """Between the two runs' steps or after both, and then at that stage of either one's save."""
-    plan = replace(INTERVALS[intervals], steps=240)
-    moments = [f"shot{trial.rng.randrange(2)}-{base + trial.rng.randrange(20)}"
-               for base in (10, 70, 130)]
-    launch(trial, trial.rng.choice([Run, Mpirun]), plan, moments[0], machines=3)
-    for moment in [*moments[1:], "shot0-finished"]:
-        if stage != "step":
-            go_into_a_save(trial, stage)
-            time.sleep(trial.rng.choice([0, 0.3]))  # The other run's save may get ahead.
-        trial.kill_all()
-        # A save that was late may have taken the runs past that moment.
-        trap = hold_at(trial, moment)
-        end = hold_at(trial, "shot0-finished", "end")
-        trial.start()
-        trial.wait_until(lambda: trial.probe.was_hit(trap) or trial.probe.was_hit(end)
-                         or None not in trial.job.exit_codes().values(), moment)
-        if not trial.probe.was_hit(trap):
-            break
-    trial.probe.drop("end")
-    trial.finish()
-    steps = [record["step"] for record in recorded(trial, "began")]
-    trial.expect(max(steps) > 0, "no start resumed")
-
-
 @scenario(kind=[Run, Mpirun])
 def first_keep_of_a_start(trial: Trial, kind: type[Job]) -> None:
-    """It follows `end_step`, at a step that is saved."""
+    """It comes at a step that is saved, in a run with no test steps."""
     trial.compress = "lossless"
     plan = Plan("own_loop", 1, steps=200, every_steps=(40,), frames=False,
                 options={"checkpoint_fingerprint": "own loop"})

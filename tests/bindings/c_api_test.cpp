@@ -22,12 +22,7 @@ class CApi : public testing::Test {
     options.compress = SBX_COMPRESS_ALWAYS;
     ASSERT_EQ(sbx_run_create(MPI_COMM_WORLD, &options, &run_), SBX_OK) << sbx_error_message();
   }
-  void TearDown() override {
-    finish();
-    sbx_run_destroy(run_);
-  }
-  /// It reads the protected arrays, so a test that leaves its run open calls it while they live.
-  void finish() { EXPECT_EQ(sbx_finish(run_), end_) << sbx_error_message(); }
+  void TearDown() override { sbx_run_destroy(run_); }
 
   /// Uneven blocks with gaps between them, some of them empty.
   template <class T>
@@ -54,7 +49,6 @@ class CApi : public testing::Test {
 
   int rank_ = 0;
   int ranks_ = 0;
-  sbx_status end_ = SBX_OK;
   sbx_run* run_ = nullptr;
 };
 
@@ -71,6 +65,7 @@ struct RoundTrip {
   sbx_plan* back = nullptr;
   std::vector<std::complex<double>> field;
   std::vector<std::complex<double>> there;
+  int outputs = 0;
 
   static sbx_status advance(void* context, const double* /*amplitudes*/) {
     auto& trip = *static_cast<RoundTrip*>(context);
@@ -110,15 +105,15 @@ TEST_F(CApi, TheChecksMakeAComplexRoundTripLossyButClose) {
   solver.energy = RoundTrip::energy;
   solver.context = &trip;
   solver.last_step = 20;
-  std::int64_t done = -1;
+  solver.after_step = [](void* context, std::int64_t /*steps_done*/) {
+    ++static_cast<RoundTrip*>(context)->outputs;
+    return SBX_OK;
+  };
   sbx_check(sbx_no_inputs(run_));
-  sbx_check(sbx_begin(run_, &solver, &done));
-  for (int taken = 1; taken != 0; done += taken) sbx_check(sbx_step(run_, &taken));
-  EXPECT_EQ(done, 20);
+  sbx_check(sbx_solve(run_, &solver));
+  EXPECT_EQ(trip.outputs, 20);
   EXPECT_EQ(sbx_steps_done(run_), 20);
-  int passed = 0;
-  sbx_check(sbx_audit(run_, HUGE_VAL, &passed));
-  EXPECT_EQ(passed, 1);
+  EXPECT_EQ(sbx_get_statistics(run_).steps_given_up, 0);
   EXPECT_EQ(sbx_get_statistics(run_).verdict, SBX_TIER_BALANCED);
   EXPECT_STREQ(sbx_verdict_advice(run_), "");
   EXPECT_STREQ(sbx_why_exact(run_), "");
@@ -129,7 +124,6 @@ TEST_F(CApi, TheChecksMakeAComplexRoundTripLossyButClose) {
   }
   EXPECT_GT(worst, 0);
   EXPECT_LT(worst, 1e-2);
-  finish();
 }
 
 TEST_F(CApi, BadArgumentsGiveAStatusAndACause) {
@@ -143,16 +137,6 @@ TEST_F(CApi, BadArgumentsGiveAStatusAndACause) {
                                parts.data(), 0, &plan),
             SBX_BAD_INPUT);
   EXPECT_THAT(sbx_error_message(), HasSubstr("outside its array"));
-
-  const double input = 1;
-  EXPECT_EQ(sbx_end_step(run_, nullptr, &input), SBX_BAD_INPUT);
-}
-
-TEST_F(CApi, ARunWithNoNoisePassesAnyAudit) {
-  int passed = 0;
-  EXPECT_EQ(sbx_audit(run_, 0, &passed), SBX_OK);
-  EXPECT_EQ(passed, 1);
-  EXPECT_EQ(sbx_audit(run_, -1, &passed), SBX_BAD_INPUT);
 }
 
 TEST_F(CApi, WithoutAStoreNothingKeptCanBeRecalled) {
@@ -192,7 +176,6 @@ TEST_F(CApi, ACallbacksFailureComesOutOfTheChecks) {
   failing.energy = [](void*, double*) { return sbx_exchange_finish(nullptr); };
   EXPECT_EQ(sbx_solve(run_, &failing), SBX_BAD_INPUT);
   EXPECT_THAT(sbx_error_message(), HasSubstr("the plan"));
-  end_ = SBX_BAD_INPUT;
 }
 
 /// Two numbers on each rank that change places in every step, by their pointers.
@@ -253,6 +236,21 @@ TEST_F(CApi, SolveFollowsSwappedPointersAndKeepsTheTraces) {
   EXPECT_EQ(sbx_get_traces(run_, 2, 2, 0, &table), SBX_BAD_INPUT);
 }
 
+TEST_F(CApi, ARunWithNoNoiseHasABearableError) {
+  Swapping swapping(rank_, ranks_);
+  for (const auto& field : swapping.fields) sbx_check(sbx_protect_field(run_, &field));
+  swapping.solver.bearable = [](void*, double* most) { return *most = 0, SBX_OK; };
+  ASSERT_EQ(sbx_solve(run_, &swapping.solver), SBX_OK) << sbx_error_message();
+  EXPECT_EQ(sbx_get_statistics(run_).steps_given_up, 0);
+}
+
+TEST_F(CApi, NoBearableErrorIsNegative) {
+  Swapping swapping(rank_, ranks_);
+  for (const auto& field : swapping.fields) sbx_check(sbx_protect_field(run_, &field));
+  swapping.solver.bearable = [](void*, double* most) { return *most = -1, SBX_OK; };
+  EXPECT_EQ(sbx_solve(run_, &swapping.solver), SBX_BAD_INPUT);
+}
+
 TEST_F(CApi, AdvanceIsGivenEachStepsAmplitudes) {
   Swapping swapping(rank_, ranks_);
   for (const auto& field : swapping.fields) sbx_check(sbx_protect_field(run_, &field));
@@ -288,10 +286,9 @@ TEST_F(CApi, OnlyAProtectedItemOfItsKindIsMarked) {
   EXPECT_EQ(sbx_set_in_space(run_, "clock"), SBX_BAD_INPUT);
   EXPECT_EQ(sbx_set_note(run_, "clock"), SBX_OK);
   EXPECT_EQ(sbx_set_in_space(run_, field), SBX_OK);
-  std::int64_t done = 0;
-  sbx_check(sbx_restore(run_, &done));
+  sbx_check(sbx_protect_field(run_, &swapping.fields[1]));
+  sbx_check(sbx_solve(run_, &swapping.solver));
   EXPECT_EQ(sbx_set_in_space(run_, field), SBX_BAD_INPUT);
-  finish();
 }
 
 TEST_F(CApi, MistakesInTheLinesOfABodyAreNamed) {
@@ -314,7 +311,6 @@ TEST_F(CApi, MistakesInASolverAreNamed) {
   swapping.solver.step = [](void*, std::int64_t) { return SBX_HALTED; };
   EXPECT_EQ(sbx_solve(run_, &swapping.solver), SBX_HALTED);
   EXPECT_THAT(sbx_error_message(), HasSubstr("the solver's step returned 70"));
-  end_ = SBX_HALTED;
 }
 
 }  // namespace

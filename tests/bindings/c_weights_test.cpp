@@ -40,10 +40,11 @@ TEST(CWeights, MayBeFreedOnceTheFieldIsProtected) {
   sbx_check(sbx_protect_field(run, &field));
   mprotect(weights, kBytes, PROT_NONE);
 
-  std::int64_t done = 0;
-  sbx_check(sbx_restore(run, &done));
-  sbx_check(sbx_end_step(run, nullptr, nullptr));
-  EXPECT_EQ(sbx_finish(run), SBX_OK);
+  sbx_solver solver{};
+  solver.step = [](void*, std::int64_t) { return SBX_OK; };
+  sbx_check(sbx_no_inputs(run));
+  sbx_check(sbx_no_test_steps(run));
+  EXPECT_EQ(sbx_solve(run, &solver), SBX_OK);
   EXPECT_EQ(sbx_get_statistics(run).checkpoints_saved, 1);
   sbx_run_destroy(run);
   munmap(weights, kBytes);

@@ -49,6 +49,12 @@ contains
     b_now = c_loc(b)
   end function
 
+  subroutine check_pushes(n)
+    integer, intent(in) :: n
+    if (any(a /= n * (n - 1) / 2 .or. b /= -n)) error stop "amplitudes"
+    last_seen = n
+  end subroutine
+
   subroutine note_first(steps_done)
     integer, intent(in) :: steps_done
     first_seen = steps_done
@@ -84,7 +90,7 @@ program fortran_checks
   call check_restart(3)
   call check_solve(0, 3)
   call check_solve(3, 6)
-  call check_held_loop()
+  call check_sources()
   print *, "all passed"
   call MPI_Finalize(ierror)
 
@@ -163,7 +169,10 @@ contains
     out = run%plan_subarrays(SBX_FLOAT64, MPI_COMM_WORLD, shape(from), send(2:), shape(to), &
       receive, 0d0, status)
     call expect(status == SBX_BAD_INPUT, "short list")
-    call run%finish(status)
+    call run%no_test_steps()
+    call run%plan_tasks(energy=.false.)
+    do while (run%next(r, status))
+    end do
     call expect(status == SBX_HALTED, "the end of a run whose plan has failed")
     call run%destroy()
   end subroutine
@@ -185,7 +194,6 @@ contains
     plan = run%plan_alltoallv(SBX_COMPLEX128, MPI_COMM_WORLD, counts, offsets, counts, offsets, 2d0)
     call plan%exchange(from, got)
     call expect(all(got == expected) .and. plan%sensitivity() == 2, "alltoallv")
-    call run%finish()
     call run%destroy()
   end subroutine
 
@@ -232,8 +240,7 @@ contains
     character(5), target :: label
     type(sbx_box), target :: record
     type(sbx_box), save, target :: records(2)
-    integer :: done, step
-    logical :: passed
+    integer :: done
 
     field = 0 * values(rows)
     u = real(field)
@@ -249,28 +256,29 @@ contains
     call run%protect_memory("label", label)
     call run%protect_memory("record", record)
     call run%protect_memory("records", c_loc(records), 2 * storage_size(records, c_size_t) / 8)
-    call run%restore(done)
-    call expect(done == saved_steps, "steps done")
-    if (done == 0) then
-      call run%keep("snapshot", values(rows), grid, rows)
-    else
-      snapshot = 0 * values(columns)
-      call run%recall("snapshot", snapshot, grid, columns)
-      call expect(all(snapshot == values(columns)), "recall")
-    end if
-    call run%still_working()
-    do step = done, 2
-      field(:, :, :) = values(rows)
-      u(:, :, :) = real(field)
-      seeds = [rank, 7]
-      label = "shots"
-      record = rows
-      records = [rows, columns]
-      call run%end_step(1d0)
+    call run%no_test_steps()
+    call run%plan_tasks(energy=.false., start=.true., last_step=3)
+    do while (run%next(done))
+      select case (run%task())
+      case (SBX_START)
+        call expect(done == saved_steps, "steps done")
+        if (done == 0) then
+          call run%keep("snapshot", values(rows), grid, rows)
+        else
+          snapshot = 0 * values(columns)
+          call run%recall("snapshot", snapshot, grid, columns)
+          call expect(all(snapshot == values(columns)), "recall")
+        end if
+        call run%still_working()
+      case (SBX_STEP)
+        field(:, :, :) = values(rows)
+        u(:, :, :) = real(field)
+        seeds = [rank, 7]
+        label = "shots"
+        record = rows
+        records = [rows, columns]
+      end select
     end do
-    call run%audit(huge(1d0), passed)
-    call expect(passed, "audit")
-    call run%finish()
     statistics = run%statistics()
     call run%destroy()
     call expect(statistics%restarts == min(saved_steps, 1), "statistics")
@@ -310,12 +318,10 @@ contains
     if (rank == 1) call expect(all(traces(2, 1::2) == -abs(a(1, 1, 1))), "traces")
   end subroutine
 
-  subroutine check_held_loop()
+  subroutine check_sources()
     use swapping
     type(sbx_run) :: run
     type(sbx_statistics) :: statistics
-    logical :: passed
-    integer :: n
 
     a = 0 * real(values(rows))
     b = a
@@ -323,15 +329,10 @@ contains
     call run%protect_field("a", a, grid, rows)
     call run%protect_field("b", b, grid, rows)
     call run%no_inputs()
-    call run%begin(advance=push, sources=ramp, source_count=2, energy=squares)
-    do while (run%step())
-      n = run%steps_done()
-      call expect(all(a == n * (n - 1) / 2 .and. b == -n), "amplitudes")
-    end do
-    call run%audit(passed=passed)
-    call run%finish()
+    call run%solve(advance=push, sources=ramp, source_count=2, energy=squares, &
+      after_step=check_pushes)
     statistics = run%statistics()
-    call expect(passed .and. n == 5 .and. statistics%verdict == SBX_TIER_EXACT, "verdict")
+    call expect(last_seen == 5 .and. statistics%verdict == SBX_TIER_EXACT, "verdict")
     call expect(run%verdict_advice() == "", "advice")
     call run%destroy()
   end subroutine

@@ -1,8 +1,24 @@
 ! What Fortran can do to a text or an array behind sbx's back. The arguments are a check and an
 ! empty folder. It stops with a message at the first surprise.
+module resting
+  implicit none
+  integer :: first_step
+contains
+  subroutine rest(steps_done)
+    integer, intent(in) :: steps_done
+    if (steps_done < first_step) error stop "a test step was taken"
+  end subroutine
+
+  subroutine note_start(steps_done)
+    integer, intent(in) :: steps_done
+    first_step = steps_done
+  end subroutine
+end module
+
 program fortran_data_checks
   use, intrinsic :: iso_c_binding
   use mpi_f08
+  use resting
   use sbx
   implicit none
   character(256) :: check, folder
@@ -73,10 +89,22 @@ contains
       progress=.false.), status)
   end subroutine
 
-  subroutine step_and_end()
-    call run%end_step()
-    call run%finish()
-    call run%destroy()
+  ! Its steps change nothing.
+  subroutine solve_to(last_step, status)
+    integer, intent(in) :: last_step
+    integer, intent(out), optional :: status
+    call run%no_test_steps(status)
+    if (present(status)) then
+      if (status /= SBX_OK) return
+    end if
+    call run%solve(rest, before_steps=note_start, last_step=last_step, status=status)
+  end subroutine
+
+  ! The loop of tasks then gives only steps and outputs.
+  subroutine plan_real_steps(last_step)
+    integer, intent(in) :: last_step
+    call run%no_test_steps()
+    call run%plan_tasks(energy=.false., last_step=last_step)
   end subroutine
 
   subroutine size_in_a_default_integer()
@@ -89,9 +117,11 @@ contains
       bytes = size(records) * storage_size(records) / 8
       call create("one")
       call run%protect_memory("records", address, bytes)
-      call run%restore(done)
-      if (start == 1) records = sbx_box([1, 0, 0], [0, 0, 1])
-      call step_and_end()
+      call plan_real_steps(start)
+      do while (run%next(done))
+        if (start == 1) records = sbx_box([1, 0, 0], [0, 0, 1])
+      end do
+      call run%destroy()
     end do
     if (any(records%last(3) /= 1)) error stop "the records did not come back"
   end subroutine
@@ -100,11 +130,11 @@ contains
     integer, target :: count = 0
     call create(repeat("layer ", 1000) // "1")
     call run%protect_memory("count", count)
-    call run%restore(done)
-    call step_and_end()
+    call solve_to(1)
+    call run%destroy()
     call create(repeat("layer ", 1000) // "2")
     call run%protect_memory("count", count)
-    call run%restore(done, status)
+    call solve_to(1, status)
     if (status /= SBX_BAD_INPUT) error stop "another fingerprint was taken for the store's"
     call run%destroy()
     call create(repeat("layer ", 10000), status)
@@ -129,7 +159,7 @@ contains
       allocate(u(1 - ghost:n + ghost, 1 - ghost:n + ghost, 1 - ghost:n + ghost), source=0.0)
       call run%create(MPI_COMM_WORLD, sbx_options(steps=9))
       call protect_cube(u(1:n, 1:n, 1:n), n)
-      call run%restore(done, status)
+      call solve_to(1, status)
       if (ghost == 0 .and. status /= SBX_OK) error stop "a whole array was refused"
       if (ghost == 1 .and. status /= SBX_BAD_INPUT) error stop "a copy was protected"
       call run%destroy()
@@ -145,16 +175,17 @@ contains
     call create("one")
     call protect_cube(u(1:n, :, :), n)
     allocate(work(n, n, n), source=0.0)
-    call run%restore(done, status)
+    call solve_to(1, status)
     if (status /= SBX_BAD_INPUT) error stop "another array took a copy's place"
     call run%destroy()
   end subroutine
 
-  subroutine protect_and_restore(values, n)
+  subroutine protect_and_start(values, n)
     integer, intent(in) :: n
     real, target :: values(n, n, n, 2)
     call protect_cube(values(:, :, :, 2), n)
-    call run%restore(done)
+    call plan_real_steps(9)
+    if (.not. run%next(done)) error stop "there was no first step"
   end subroutine
 
   subroutine copy_that_outlasts_the_restore(n)
@@ -162,8 +193,10 @@ contains
     real, allocatable, target :: u(:, :, :, :)
     allocate(u(0:n + 1, n, n, 2), source=0.0)
     call create("one")
-    call protect_and_restore(u(1:n, :, :, :), n)
-    call run%end_step(status=status)
+    call protect_and_start(u(1:n, :, :, :), n)
+    do while (run%next(done, status))
+      if (done > 1) exit
+    end do
     if (status /= SBX_BAD_INPUT) error stop "a step ended on a part of a freed copy"
     call run%destroy()
   end subroutine
@@ -174,10 +207,10 @@ contains
     allocate(picks(n), source=0.0)
     call create("one")
     call run%protect_memory("picks", picks)
-    call run%restore(done)
-    call run%end_step()
-    picks = [picks, 1.0]
-    call run%end_step(status=status)
+    call plan_real_steps(2)
+    do while (run%next(done, status))
+      if (run%task() == SBX_STEP .and. done == 1) picks = [picks, 1.0]
+    end do
     if (status /= SBX_BAD_INPUT) error stop "a list grew behind sbx's back"
     call run%destroy()
   end subroutine
@@ -212,7 +245,7 @@ contains
     real, save, target :: u(0:13, 12, 12) = 0
     call create("one")
     call protect_fixed_cube(u(1:12, :, :))
-    call run%restore(done, status)
+    call solve_to(1, status)
     if (status /= SBX_BAD_INPUT) error stop "a copy of a fixed size was protected"
     call run%destroy()
   end subroutine
@@ -235,7 +268,7 @@ contains
     call create("one")
     call protect_fixed_cube(cells%u)
     call run%protect_field("v", v, shape(v), sbx_box([1, 1, 1], shape(v)), status=status)
-    if (status == SBX_OK) call run%restore(done, status)
+    if (status == SBX_OK) call solve_to(1, status)
     if (status /= SBX_BAD_INPUT) error stop "a component's copy was protected"
     if (index(sbx_error_message(), "declare its dummy") == 0) error stop "no way on was named"
     call run%destroy()
@@ -302,8 +335,8 @@ contains
     u = 0
     call run%create(MPI_COMM_WORLD, sbx_options(steps=9))
     call protect_fixed_cube(u)
-    call run%restore(done)
-    call step_and_end()
+    call solve_to(1)
+    call run%destroy()
   end subroutine
 
   ! Each start changes the last byte of another form of input.
@@ -326,12 +359,14 @@ contains
       call run%input("mask", mask)
       call run%input("places", places)
       call run%input("scalar", scalar)
-      call run%restore(done)
-      if (edit == 1) record%last(3) = 2**30
-      if (edit == 2) mask(2, 2, 2, 2) = .true.
-      if (edit == 3) places(4) = 2_c_int64_t**62
-      if (edit == 4) scalar = (0, 2)
-      call run%end_step(status=status)
+      call plan_real_steps(2)
+      do while (run%next(done, status))
+        if (run%task() /= SBX_OUTPUT .or. done /= 1) cycle
+        if (edit == 1) record%last(3) = 2**30
+        if (edit == 2) mask(2, 2, 2, 2) = .true.
+        if (edit == 3) places(4) = 2_c_int64_t**62
+        if (edit == 4) scalar = (0, 2)
+      end do
       if (status /= merge(SBX_OK, SBX_BAD_INPUT, edit == 0)) error stop "an input was misjudged"
       call run%destroy()
     end do
@@ -342,7 +377,7 @@ contains
     c = 1
     call run%create(MPI_COMM_WORLD, sbx_options(steps=9))
     call run%input("c", c)
-    call run%restore(done, status)
+    call solve_to(1, status)
     if (status /= SBX_BAD_INPUT) error stop "an input on the stack was taken"
     if (index(sbx_error_message(), "save or allocatable") == 0) error stop "no line was named"
     call run%destroy()
@@ -356,16 +391,9 @@ contains
 
   subroutine still_steps(u)
     real, target :: u(:, :, :)
-    integer :: step
     call create("one")
     call run%protect_field("u", u, shape(u), sbx_box([1, 1, 1], shape(u)))
-    call run%restore(done, status)
-    if (status == SBX_OK) then
-      do step = 1, 9
-        call run%end_step()
-      end do
-      call run%finish(status)
-    end if
+    call solve_to(9, status)
     call run%destroy()
   end subroutine
 
@@ -384,10 +412,10 @@ contains
         call run%protect_memory("memory", memory)
         if (values == 10) call run%set_per_rank("memory", SBX_PER_RANK_SHARE)
         call run%protect_field("u", u, [8, 8, 8], sbx_box([1, 1, z + 1], [8, 8, z + 4]))
-        call run%restore(done, status)
+        call solve_to(start + 1, status)
         if (start == 1 .and. values == size(u)) exit
-        if (status /= SBX_OK .or. done /= start) error stop "other memory did not resume"
-        call step_and_end()
+        if (status /= SBX_OK .or. first_step /= start) error stop "other memory did not resume"
+        call run%destroy()
       end do
     end do
     if (index(sbx_error_message(), "had another box") == 0) error stop "an image changed its box"
@@ -404,8 +432,8 @@ contains
     write (line, "(a)") "the last line"
     write (unit, "(a)") line
     call run%create(MPI_COMM_WORLD, sbx_options(steps=9))
-    call run%restore(done)
-    call run%restore(done)
+    call solve_to(1)
+    call solve_to(1)
   end subroutine
 
   subroutine state_that_returns()
@@ -414,12 +442,10 @@ contains
     u = reshape([(real(step), step = 1, size(u))], shape(u))
     call create("one")
     call protect_cube(u, 9)
-    call run%restore(done)
-    do step = 1, 9
-      u = cshift(u, 1)
-      call run%end_step()
+    call plan_real_steps(9)
+    do while (run%next(step))
+      if (run%task() == SBX_STEP) u = cshift(u, 1)
     end do
-    call run%finish()
     call run%destroy()
   end subroutine
 
@@ -433,8 +459,8 @@ contains
     call run%protect_memory("line", line)
     plan = run%plan_transpose(SBX_FLOAT32, sbx_box(), sbx_box())
     call plan%exchange(middle, last)
-    call run%restore(done)
-    call step_and_end()
+    call solve_to(1)
+    call run%destroy()
   end subroutine
 
   ! On two ranks, of which the second never comes to the exchange.
@@ -447,9 +473,10 @@ contains
     call run%protect_memory("rank", rank)
     plan = run%plan_transpose(SBX_FLOAT32, sbx_box([1, 1, 1 + rank], [1, 1, 1 + rank]), &
       sbx_box([1, 1, 2 - rank], [1, 1, 2 - rank]))
-    call run%restore(done)
-    call run%end_step()
-    call run%end_step()
+    call plan_real_steps(9)
+    do while (run%next(done))
+      if (run%task() == SBX_STEP .and. done == 2) exit
+    end do
     if (rank == 1) call MPI_Barrier(MPI_COMM_WORLD)
     from = 0
     call plan%exchange(from, too_many, status)

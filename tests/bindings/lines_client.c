@@ -47,16 +47,6 @@ static sbx_run* open_run(const char* folder) {
   return opened;
 }
 
-static void take_inner_run(const char* folder) {
-  char name[4200];
-  snprintf(name, sizeof name, "%s-inner", folder);
-  sbx_run* inner = open_run(name);
-  int64_t done = 0;
-  sbx_check(sbx_restore(inner, &done));
-  sbx_check(sbx_finish(inner));
-  sbx_run_destroy(inner);
-}
-
 static void transform_a_copy(sbx_box rows) {
   static double copy[2 * CELLS];
   static double spectrum[2 * CELLS];
@@ -85,22 +75,23 @@ static void declare(sbx_box rows) {
   if (has("no_inputs")) sbx_check(sbx_no_inputs(run));
 }
 
-static void take_steps(const char* folder) {
-  int taken = 0;
+static sbx_status note_start(void* context, int64_t steps_done) {
+  *(int64_t*)context = steps_done;
   total += has("early");
-  for (sbx_check(sbx_step(run, &taken)); taken; sbx_check(sbx_step(run, &taken))) {
-    const int64_t step = sbx_steps_done(run);
-    total += (double)step;
-    for (int i = 0; i < cells; ++i) image[i] += (double)(step * (rank * cells + i));
-    if (step == 5 && has("edit")) c[cells - 1] += rank;
-    if (step == 5 && has("move")) c = media[1];
-    if (step == 6 && has("save_next")) sbx_check(sbx_save_next(run));
-    if (step == 7 && has("inner")) take_inner_run(folder);
-    if (step == 10 && has("leave")) break;
-  }
+  return SBX_OK;
+}
+
+static sbx_status after_step(void* context, int64_t step) {
+  (void)context;
+  total += (double)step;
+  for (int i = 0; i < cells; ++i) image[i] += (double)(step * (rank * cells + i));
+  if (step == 5 && has("edit")) c[cells - 1] += rank;
+  if (step == 5 && has("move")) c = media[1];
+  if (step == 6 && has("save_next")) sbx_check(sbx_save_next(run));
+  if (step != 10) return SBX_OK;
   if (has("for_good")) sbx_check(sbx_end_here(run, SBX_FOR_GOOD));
   if (has("for_now")) sbx_check(sbx_end_here(run, SBX_FOR_NOW));
-  if (has("scale")) total *= 2;
+  return has("fails") ? SBX_HALTED : SBX_OK;
 }
 
 static int leave_the_tasks(void) {
@@ -149,9 +140,11 @@ int main(int argc, char** argv) {
   declare(rows);
   if (has("tasks")) return leave_the_tasks();
   int64_t start = 0;
-  sbx_check(sbx_begin(run, &(sbx_solver){.advance = advance, .energy = energy}, &start));
-  take_steps(folder);
-  sbx_check(sbx_finish(run));
+  sbx_check(sbx_solve(run, &(sbx_solver){.advance = advance,
+                                         .energy = energy,
+                                         .context = &start,
+                                         .before_steps = note_start,
+                                         .after_step = after_step}));
   if (has("image")) total = image[cells - 1];
   if (in_job == 0) {
     printf("%d %d %d %d\n", (int)start, (int)sbx_steps_done(run), (int)total,

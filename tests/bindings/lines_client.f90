@@ -1,4 +1,4 @@
-! lines_client.py, in Fortran.
+! lines_client.py, in Fortran and as a loop of tasks.
 module fading
   use, intrinsic :: iso_c_binding
   use sbx
@@ -8,9 +8,7 @@ module fading
 
 contains
 
-  subroutine advance(amplitudes)
-    real(8), intent(in) :: amplitudes(:)
-    if (size(amplitudes) > 0) error stop "there are no sources"
+  subroutine advance()
     call out%exchange(u, lines)
     call back%exchange(lines, u)
     u(:, :, :) = u * c
@@ -73,11 +71,13 @@ program lines_client
   if (has("input")) call run%input("c", c)
   if (has("follow")) call run%input("c", c, follow=place_of_c)
   if (has("no_inputs")) call run%no_inputs()
-  call run%begin(advance=advance, energy=energy)
-  start = run%steps_done()
-  if (has("early")) total = total + 1
-  do while (run%step())
-    step = run%steps_done()
+  call run%plan_tasks(source_count=0, start=.true.)
+  do while (run%next(step))
+    if (run%task() == SBX_START) start = step
+    if (run%task() == SBX_START .and. has("early")) total = total + 1
+    if (run%task() == SBX_STEP) call advance()
+    if (run%task() == SBX_ENERGY) call run%give_energy(energy())
+    if (run%task() /= SBX_OUTPUT) cycle
     total = total + step
     image(:, :, :) = image + &
       step * reshape([(rank * size(u) + node, node = 0, size(u) - 1)], shape(u))
@@ -87,13 +87,13 @@ program lines_client
       call move_alloc(moved, c)
     end if
     if (has("save_next") .and. step == 6) call run%save_next()
-    if (has("inner") .and. step == 7) call take_inner_run()
-    if (has("leave") .and. step == 10) exit
+    if (has("for_good") .and. step == 10) call run%end_here()
+    if (has("for_now") .and. step == 10) call run%end_here(SBX_FOR_NOW)
+    if (has("fails") .and. step == 10) then
+      call run%destroy()
+      call MPI_Abort(MPI_COMM_WORLD, SBX_HALTED)
+    end if
   end do
-  if (has("for_good")) call run%end_here()
-  if (has("for_now")) call run%end_here(SBX_FOR_NOW)
-  if (has("scale")) total = 2 * total
-  call run%finish()
   if (has("image")) total = image(n, n, last)
   totals = run%statistics()
   if (in_job == 0) print *, start, run%steps_done(), nint(total), totals%lossy_uses
@@ -119,15 +119,6 @@ contains
     call opened%create(comm, sbx_options(steps=steps, compress=SBX_COMPRESS_ALWAYS, &
       checkpoint_folder=name, checkpoint_copies=1, progress=.false., &
       block_tolerance=merge(1d-3, 0d0, has("blocks"))))
-  end subroutine
-
-  subroutine take_inner_run()
-    type(sbx_run) :: inner
-    integer :: done
-    call open_run(inner, trim(folder) // "-inner")
-    call inner%restore(done)
-    call inner%finish()
-    call inner%destroy()
   end subroutine
 
   subroutine transform_a_copy()

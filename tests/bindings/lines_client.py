@@ -24,6 +24,7 @@ rows, columns = sbx.Box((first, 0, 0), (count, N, N)), sbx.Box((0, first, 0), (N
 u, lines, c = np.ones(rows.extent), np.zeros(columns.extent), np.full(rows.extent, 0.9)
 image = np.zeros(rows.extent)
 total, clock = np.array([float("other_start" in words)]), np.array([os.getpid()])
+starts: list[int] = []
 
 
 def advance(amplitudes: object) -> None:
@@ -44,10 +45,27 @@ def protect_memory(name: str, values: NDArray[np.generic], is_note: bool = False
                       load=lambda saved: np.copyto(values, np.frombuffer(saved, values.dtype)))
 
 
-def take_inner_run() -> None:
-    with open_run(folder + "-inner") as inner:
-        inner.restore()
-        inner.finish()
+def note_start(steps_done: int) -> None:
+    starts.append(steps_done)
+    total[0] += "early" in words
+
+
+def after_step(step: int) -> None:
+    global c
+    total[0] += step
+    image[...] += step * (comm.rank * u.size + np.arange(u.size).reshape(u.shape))
+    if step == 5 and "edit" in words:
+        c[-1, -1, -1] += comm.rank
+    if step == 5 and "move" in words:
+        c = c + comm.rank
+    if step == 6 and "save_next" in words:
+        run.save_next()
+    if step == 10 and "for_good" in words:
+        run.end_here()
+    if step == 10 and "for_now" in words:
+        run.end_here("for_now")
+    if step == 10 and "fails" in words:
+        raise sbx.Error("as asked", sbx.Exit.HALTED)
 
 
 with sbx.exit_on_error(), open_run(folder) as run:
@@ -69,30 +87,9 @@ with sbx.exit_on_error(), open_run(folder) as run:
         run.input("c", lambda: c)
     if "no_inputs" in words:
         run.no_inputs()
-    start = run.begin(advance=advance, energy=lambda: float(np.sum(u * u)))
-    total += "early" in words
-    while run.step():
-        step = run.steps_done()
-        total += step
-        image += step * (comm.rank * u.size + np.arange(u.size).reshape(u.shape))
-        if step == 5 and "edit" in words:
-            c[-1, -1, -1] += comm.rank
-        if step == 5 and "move" in words:
-            c = c + comm.rank
-        if step == 6 and "save_next" in words:
-            run.save_next()
-        if step == 7 and "inner" in words:
-            take_inner_run()
-        if step == 10 and "leave" in words:
-            break
-    if "for_good" in words:
-        run.end_here()
-    if "for_now" in words:
-        run.end_here("for_now")
-    if "scale" in words:
-        total *= 2
-    run.finish()
+    run.solve(advance=advance, energy=lambda: float(np.sum(u * u)), before_steps=note_start,
+              after_step=after_step)
     if "image" in words:
         total[0] = image[-1, -1, -1]
     if MPI.COMM_WORLD.rank == 0:
-        print(start, run.steps_done(), int(total[0]), run.statistics().lossy_uses)
+        print(starts[-1], run.steps_done(), int(total[0]), run.statistics().lossy_uses)

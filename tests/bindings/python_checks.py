@@ -53,7 +53,6 @@ def check_plans(dtype: Any) -> None:
         run.plan_alltoallv(dtype, part, counts, offsets, counts, offsets).exchange(source, got)
         part.Alltoallv([source, (counts, offsets)], [expected, (counts, offsets)])
         assert np.array_equal(got, expected)
-        run.finish()
 
 
 def check_refusals() -> None:
@@ -79,8 +78,9 @@ def check_refusals() -> None:
             run.plan_reverse(plan).start(target, source.T.copy())
         with pytest.raises(sbx.Error, match="must be float32"):
             run.plan_transpose(np.int32, slab(0), slab(2))
+        run.no_test_steps()
         with pytest.raises(sbx.Error, match="one of its plans has failed"):
-            run.finish()
+            run.solve(lambda n: None)
     with pytest.raises(sbx.Error, match="closed"):
         plan.exchange(source, target)
 
@@ -101,7 +101,6 @@ def check_shapes() -> None:
             run.protect_field("u", source, GRID, box, norm="energy", weights=turned)
         with pytest.raises(sbx.Error, match="c2_dt2 has the shape"):
             run.protect_wave_pair("wave", source, source.copy(), turned, GRID, box, (1, 1, 1), 0.1)
-        run.finish()
 
 
 def check_restart(folder: str) -> None:
@@ -118,19 +117,23 @@ def check_restart(folder: str) -> None:
             run.protect_bytes("note", lambda: b"rank %d" % comm.rank, notes.append)
             with pytest.raises(sbx.Error, match="needs one weight"):
                 run.protect_field("unweighted", u, GRID, box, norm="energy")
-            assert run.restore() == saved_steps
-            if saved_steps == 0:
-                run.keep("snapshot", values(box, np.complex128), GRID, box)
-            else:
-                snapshot = np.zeros(slab(2).extent, np.complex128)
-                run.recall("snapshot", snapshot, GRID, slab(2))
-                assert np.array_equal(snapshot, values(slab(2), np.complex128))
-            run.still_working()
-            for _ in range(saved_steps, 3):
+
+            def begin(steps_done: int) -> None:
+                assert steps_done == saved_steps
+                if saved_steps == 0:
+                    run.keep("snapshot", values(box, np.complex128), GRID, box)
+                else:
+                    snapshot = np.zeros(slab(2).extent, np.complex128)
+                    run.recall("snapshot", snapshot, GRID, slab(2))
+                    assert np.array_equal(snapshot, values(slab(2), np.complex128))
+                run.still_working()
+
+            def step(_: int) -> None:
                 field[...], u[...] = values(box, np.complex64), values(box, float)
-                run.end_step(1.0)
-            assert run.audit()
-            run.finish()
+
+            run.no_test_steps()
+            run.solve(step, lambda: 1.0, before_steps=begin, last_step=3)
+            assert run.statistics().steps_given_up == 0
         assert np.allclose(field, values(box, np.complex64), rtol=0, atol=0.015)
         assert np.allclose(u, values(box, float), rtol=0, atol=0.1)
     assert notes == [b"rank %d" % comm.rank]
@@ -176,29 +179,21 @@ def check_solve(folder: str) -> None:
                                                           heights))
 
 
-def check_held_loop(folder: str) -> None:
-    """Two runs take turns. Nothing but the runs refers to their functions."""
-    def begin(run: sbx.Run, u: NDArray[Any], last_step: int) -> int:
-        run.protect_field("u", u, GRID, slab(0))
-        run.no_inputs()
-        return run.begin(sources=lambda n: (n, 0.5), advance=lambda s: np.add(u, s[0] * s[1], u),
-                         energy=lambda: float(np.sum(u**2)), last_step=last_step)
+def check_sources(folder: str) -> None:
+    def output(n: int) -> None:
+        gc.collect()
+        assert np.all(u == n * (n - 1) / 4)
 
     for first, last in ((0, 4), (4, 9)):
-        a, b = np.zeros(slab(0).extent), np.ones(slab(0).extent)
-        with (sbx.Run(comm, steps=9, checkpoint_folder=f"{folder}/a", progress=False) as one,
-              sbx.Run(comm, steps=9, checkpoint_folder=f"{folder}/b", progress=False) as other):
-            assert begin(one, a, last) == begin(other, b, last) == first
-            gc.collect()
-            turns = sbx.Turns(one, other)
-            while turns.next() and one.step() and other.step():
-                n = one.steps_done()
-                assert np.all(a == n * (n - 1) / 4) and np.all(b == a + 1)
-            one.end_here()
-            for run in (one, other):
-                assert run.audit() and run.steps_done() == last
-                run.finish()
-                assert run.statistics().verdict.tier == "exact"
+        u, starts = np.zeros(slab(0).extent), list[int]()
+        with sbx.Run(comm, steps=9, checkpoint_folder=folder, progress=False) as run:
+            run.protect_field("u", u, GRID, slab(0))
+            run.no_inputs()
+            run.solve(sources=lambda n: (n, 0.5), advance=lambda s: np.add(u, s[0] * s[1], u),
+                      energy=lambda: float(np.sum(u**2)), last_step=last,
+                      before_steps=starts.append, after_step=output)
+            assert starts == [first] and run.steps_done() == last
+            assert run.statistics().verdict.tier == "exact"
 
 
 def check_mistakes_in_solve() -> None:
@@ -223,13 +218,11 @@ def check_mistakes_in_solve() -> None:
 
     with pytest.raises(sbx.Error, match="no longer uses the array"), sbx.Run(comm, steps=9) as run:
         run.protect_field("a", solver.a.reshape(-1), GRID, slab(0))
-        run.restore()
-        run.end_step()
-        solver.step(0)
-        run.end_step()
+        run.no_test_steps()
+        run.solve(solver.step)
     with pytest.raises(sbx.Error, match="it was a copy"), sbx.Run(comm, steps=9) as run:
         run.protect_field("a", solver.a[..., ::-1].reshape(-1), GRID, slab(0))
-        run.restore()
+        run.solve(solver.step, solver.energy)
     with sbx.Run(comm, steps=10) as run:
         with pytest.raises(sbx.Error, match="is a copy"):
             run.protect_field("a", lambda: solver.a + 0, GRID, slab(0))
@@ -248,6 +241,6 @@ check_refusals()
 check_shapes()
 check_restart(sys.argv[1])
 check_solve(f"{sys.argv[1]}/solve")
-check_held_loop(f"{sys.argv[1]}/held")
+check_sources(f"{sys.argv[1]}/sources")
 check_mistakes_in_solve()
 print("all passed")

@@ -33,13 +33,18 @@ def noise() -> NDArray[np.float64]:
     return np.random.default_rng(comm.rank).normal(size=ROWS.extent)
 
 
+def rest(steps_done: int) -> None:
+    """A step that changes nothing."""
+
+
 def outputs_that_are_copies() -> None:
     with stored_run() as run:
         plan = run.plan_transpose(float, ROWS, ROWS)
         fft = run.plan_fft(float, GRID, (1, 1, 1), ROWS)
         laplacian = fft.plan_laplacian()
         u, spectrum = noise(), np.zeros(fft.spectrum_shape, complex)
-        run.restore()
+        run.no_test_steps()
+        run.solve(rest, last_step=1)
         run.keep("u", u, GRID, ROWS)
 
         def overlapped(out: NDArray[Any]) -> None:
@@ -81,7 +86,6 @@ def outputs_that_are_copies() -> None:
         steppers[0].__next__()
         with pytest.raises(sbx.Error, match="nothing refers to"):
             plan.exchange(u, u.copy())
-        run.finish()
 
 
 def outputs_on_a_thread() -> None:
@@ -129,15 +133,19 @@ def subarrays_of_another_shape() -> None:
 
 def masks() -> None:
     u = np.ma.array(noise(), mask=False)  # type: ignore[no-untyped-call]
-    with pytest.raises(sbx.Error, match="masked cells"), stored_run() as run:
-        run.protect_field("u", u, GRID, ROWS)
-        run.restore()
-        run.keep("whole", u, GRID, ROWS)
-        run.end_step()
+
+    def step(steps_done: int) -> None:
+        if steps_done == 0:
+            run.keep("whole", u, GRID, ROWS)
+            return
         u[0, 0, 0] = np.ma.masked
         with pytest.raises(sbx.Error, match="masked cells"):
             run.keep("masked", u, GRID, ROWS)
-        run.end_step()
+
+    with pytest.raises(sbx.Error, match="masked cells"), stored_run() as run:
+        run.protect_field("u", u, GRID, ROWS)
+        run.no_test_steps()
+        run.solve(step, last_step=2)
     assert np.ma.is_masked(u)  # type: ignore[no-untyped-call]
 
 
@@ -157,15 +165,13 @@ def views_of_a_subclass() -> None:
     class Vector(np.ndarray):  # type: ignore[type-arg]
         pass
 
-    vector = Vector((2, *ROWS.extent))
+    vectors = [Vector((2, *ROWS.extent))]
     with pytest.raises(sbx.Error, match="no longer uses"), sbx.Run(comm, steps=2) as run:
         for name in 0, 1:
-            run.protect_field(str(name), np.asarray(vector[name]), GRID, ROWS)
-        run.restore()
-        run.end_step()
-        del vector
-        run.end_step()
-    assert "vector" not in locals()
+            run.protect_field(str(name), np.asarray(vectors[0][name]), GRID, ROWS)
+        run.no_test_steps()
+        run.solve(lambda n: vectors.clear() if n == 1 else None)
+    assert not vectors
 
 
 def views_of_foreign_memory() -> None:
@@ -179,9 +185,8 @@ def views_of_foreign_memory() -> None:
 
     with sbx.Run(comm, steps=1) as run:
         run.protect_field("u", as_f2py_makes_it()[...], GRID, ROWS)
-        run.restore()
-        run.end_step()
-        run.finish()
+        run.no_test_steps()
+        run.solve(rest)
 
 
 class Leapfrog:
@@ -214,30 +219,21 @@ def arrays_left_behind() -> None:
 
 def initial_arrays_of_shots() -> None:
     def shot(name: str, u: NDArray[Any], last: int) -> NDArray[Any]:
+        def step(_: int) -> None:
+            nonlocal u
+            u = u + 1
+
         with sbx.Run(comm, steps=40, checkpoint_folder=Path(sys.argv[2]) / name, progress=False,
                      checkpoint_fingerprint=name) as run:
             run.protect_field("u", lambda: u, GRID, ROWS)
-            for _ in range(run.restore(), last):
-                u = u + 1
-                run.end_step()
-            run.finish()
+            run.solve(step, lambda: float(np.sum(u * u)), last_step=last)
         return u
 
-    shot("first", initial := np.zeros(ROWS.extent), 10)
-    for last in 10, 20:
-        shot("first", initial := np.zeros(ROWS.extent), last)
-        with pytest.raises(sbx.Error, match="initial array of an earlier run"):
-            shot(f"after {last}", initial, 10)
-    # A later stage may go on from the array, if that is the result and nothing else.
-    stages = [np.zeros(ROWS.extent), np.zeros(ROWS.extent)]
-    with sbx.Run(comm, steps=40, checkpoint_folder=Path(sys.argv[2]) / "stage", progress=False,
-                 checkpoint_fingerprint="stage") as run:
-        run.protect_field("u", lambda: stages[0], GRID, ROWS)
-        for _ in range(run.restore(), 10):
-            stages[0] = stages[0] + 1
-            run.end_step()
-        run.finish()
-    assert np.all(shot("next stage", shot("stage", stages[1], 10), 10) == 20)
+    for last in 10, 10, 20:
+        assert np.all(shot("first", initial := np.zeros(ROWS.extent), last) == last)
+        assert np.all(shot(f"after {last}", initial, 10) == 10)
+    shot("stage", np.zeros(ROWS.extent), 10)
+    assert np.all(shot("next stage", shot("stage", np.zeros(ROWS.extent), 10), 10) == 20)
 
 
 def stages_after_a_kept_initial_array() -> None:
@@ -249,10 +245,7 @@ def stages_after_a_kept_initial_array() -> None:
                          checkpoint_fingerprint=name) as run:
                 run.protect_field("u", lambda: solver.u, GRID, ROWS)
                 run.protect_field("previous", lambda: solver.previous, GRID, ROWS)
-                for _ in range(run.restore(), 10):
-                    solver.advance(np.zeros(0))
-                    run.end_step()
-                run.finish()
+                run.solve(advance=solver.advance, energy=solver.energy)
         return solver.u
 
     stages("first")
@@ -276,6 +269,12 @@ def dropped_ffts() -> None:
 
 def pickles() -> None:
     """Objects that were loaded may be pickled to other bytes than those that were saved."""
+    def draw(steps_done: int) -> None:
+        random, draws = cast(tuple[Any, Any], state.values())
+        draws.append({"draws": random.random()})
+        if steps_done == 20:
+            run.end_here("for_now")
+
     for start in 0, 1:
         u, state = noise(), {"random": np.random.default_rng(1), "draws": []}
         with stored_run() as run:
@@ -283,14 +282,12 @@ def pickles() -> None:
             run.protect_bytes("state", lambda: pickle.dumps(state),
                               lambda saved: state.update(pickle.loads(saved)))
             run.no_inputs()
-            done = run.begin(advance=lambda _: None, energy=lambda: float(np.sum(u * u)))
-            assert done == 20 * start
-            random, draws = cast(tuple[Any, Any], state.values())
-            while run.steps_done() < 20 * (start + 1) and run.step():
-                draws.append({"draws": random.random()})
-            run.end_here("for_now")
-            run.finish()
-    assert [draw["draws"] for draw in draws] == list(np.random.default_rng(1).random(40))
+            starts: list[int] = []
+            run.solve(advance=lambda _: None, energy=lambda: float(np.sum(u * u)),
+                      before_steps=starts.append, after_step=draw)
+            assert starts == [20 * start]
+    draws = cast(Any, state["draws"])
+    assert [each["draws"] for each in draws] == list(np.random.default_rng(1).random(40))
 
 
 def solvers_of_closed_runs() -> None:

@@ -51,7 +51,8 @@ def test_a_program_whose_frees_pass_sbx_by_is_refused(tmp_path: Path) -> None:
         type(sbx_run) :: run; real, allocatable, target :: u(:); integer :: done, code
         call MPI_Init(code); allocate(u(9), source=0.0)
         call run%create(MPI_COMM_WORLD, sbx_options(steps=9))
-        call run%protect_memory("u", u); call run%restore(done); call run%destroy()
+        call run%protect_memory("u", u); call run%no_test_steps()
+        call run%plan_tasks(energy=.false.); do while (run%next(done)); end do; call run%destroy()
         deallocate(u); call MPI_Finalize(code)
         end""")
     library = BUILD / "lib/libsbx_fortran.so"

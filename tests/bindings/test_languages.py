@@ -41,7 +41,7 @@ def test_example(example: Command) -> None:
 @pytest.mark.parametrize("example", EXAMPLES)
 def test_example_resumes_under_sbx_run(example: Command, tmp_path: Path,
                                        monkeypatch: pytest.MonkeyPatch) -> None:
-    # Those of release 0.1 give calibrate no last step.
+    # Those of release 0.1 take no test steps, and declare no inputs.
     if "release" in str(example[-1]):
         monkeypatch.setenv("SBX_FINGERPRINT", "strings")
     for _ in range(2):
@@ -73,10 +73,13 @@ def test_an_exception_on_one_rank_ends_the_job(tmp_path: Path) -> None:
         comm = MPI.COMM_WORLD
         with sbx.exit_on_error(), sbx.Run(comm, steps=1, checkpoint_folder=sys.argv[1],
                                           checkpoint_copies=1) as run:
-            run.restore()
-            if comm.rank == 1:
-                raise ValueError("a bug of the solver")
-            comm.Barrier()""")
+            def step(_):
+                if comm.rank == 1:
+                    raise ValueError("a bug of the solver")
+                comm.Barrier()
+            run.no_inputs()
+            run.no_test_steps()
+            run.solve(step)""")
     assert "a bug of the solver" in mpirun([PYTHON, program, tmp_path / "out"], code=1).stderr
 
 

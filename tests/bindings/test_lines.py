@@ -43,10 +43,9 @@ def client(request: pytest.FixtureRequest, tmp_path: Path) -> Client:
     return Client(request.param, tmp_path)
 
 
-def test_a_loop_that_is_left_needs_end_here(client: Client) -> None:
-    assert "end_here" in client.refusal("sum input leave")
-    assert client.solve("sum input leave for_good")[:3] == (0, 10, 55)
-    assert client.solve("sum input leave for_good")[:3] == (10, 10, 55)
+def test_an_end_for_good_lasts(client: Client) -> None:
+    assert client.solve("sum input for_good")[:3] == (0, 10, 55)
+    assert client.solve("sum input for_good")[:3] == (10, 10, 55)
 
 
 @pytest.mark.parametrize("how, code", [("succeeds", 64), ("fails", 70)])
@@ -56,27 +55,18 @@ def test_lossy_tasks_that_are_left_are_no_success(how: str, code: int, tmp_path:
 
 
 def test_the_next_start_goes_on_after_an_end_for_now(client: Client) -> None:
-    assert client.solve("sum input leave for_now")[:3] == (0, 10, 55)
+    assert client.solve("sum input for_now")[:3] == (0, 10, 55)
     assert client.solve("sum input")[:3] == (10, 20, 210)
 
 
 def test_work_before_the_first_step_does_not_count_twice(client: Client) -> None:
-    client.solve("sum input early leave for_now")
+    client.solve("sum input early for_now")
     assert "Call step first" in client.refusal("sum input early")
-
-
-def test_a_sum_is_scaled_only_after_finish(client: Client) -> None:
-    assert "after finish" in client.refusal("sum input scale")
-
-
-def test_an_inner_run_needs_save_next(client: Client) -> None:
-    assert "save_next" in client.refusal("input inner")
-    assert client.solve("input inner save_next").end == 20
 
 
 def test_other_ranks_need_per_rank(client: Client) -> None:
     words = "sum input other_start"
-    client.solve(words + " leave for_now", (2, 2))
+    client.solve(words + " for_now", (2, 2))
     for machines in (1, 1), (4, 4):
         assert "set_per_rank" in client.refusal(words, machines)
     assert "combine" in client.refusal(words + " share", (1, 1))
@@ -85,28 +75,28 @@ def test_other_ranks_need_per_rank(client: Client) -> None:
 
 
 def test_an_image_resumes_on_other_ranks(client: Client) -> None:
-    assert client.solve("image input leave for_now", (2, 2))[:3] == (0, 10, 55 * 127)
+    assert client.solve("image input for_now", (2, 2))[:3] == (0, 10, 55 * 127)
     assert client.solve("image input")[:3] == (10, 20, 210 * 255)
 
 
 def test_a_block_tolerance_needs_no_inputs_and_leaves_no_bound(client: Client) -> None:
-    assert client.solve("blocks leave for_now").lossy_uses == 2
+    assert client.solve("blocks for_now").lossy_uses == 2
     assert "NO BOUND" in client.launch("", 0, (1, 1))[1]
 
 
 def test_a_clock_must_be_a_note(client: Client) -> None:
-    client.solve("input clock leave for_now")
+    client.solve("input clock for_now")
     assert "note" in client.refusal("input clock")
     assert client.solve("input clock note")[:2] == (10, 20)
 
 
 def test_a_note_resumes_on_other_ranks(client: Client) -> None:
-    client.solve("input clock note leave for_now", (2,))
+    client.solve("input clock note for_now", (2,))
     assert client.solve("input clock note", (1,))[:2] == (10, 20)
 
 
 def test_a_sum_keeps_its_first_value(client: Client) -> None:
-    client.solve("sum input leave for_now")
+    client.solve("sum input for_now")
     assert "total" in client.refusal("sum input other_start")
 
 
@@ -126,7 +116,7 @@ def test_an_input_that_one_rank_changes_is_refused(client: Client, words: str) -
 
 
 def test_a_field_of_a_spectrums_size_needs_in_space(client: Client) -> None:
-    assert "in_space" in client.launch("input fft leave for_now", 0, (2,))[1]
+    assert "in_space" in client.launch("input fft for_now", 0, (2,))[1]
     assert "in_space" in client.refusal("input fft", (1,))
     assert client.solve("input fft in_space", (1,))[:2] == (10, 20)
 
@@ -134,7 +124,7 @@ def test_a_field_of_a_spectrums_size_needs_in_space(client: Client) -> None:
 def test_an_edited_program_needs_a_fingerprint(client: Client,
                                                monkeypatch: pytest.MonkeyPatch) -> None:
     client.program = Path(shutil.copy(client.program, client.folder))
-    client.solve("sum input leave for_now")
+    client.solve("sum input for_now")
     with client.program.open("ab") as program:
         program.write(b"edited = True\n")
     assert "fingerprint" in client.refusal("sum input")
@@ -145,7 +135,7 @@ def test_an_edited_program_needs_a_fingerprint(client: Client,
 def test_an_emptied_folder_needs_a_fingerprint(client: Client,
                                                monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("SBX_STORE", str(client.folder / "store"))
-    client.refusal("sum input save_next leave", (2,))  # It stays unfinished, with step 6 saved.
+    client.launch("sum input save_next fails", 70, (2,))  # It stays unfinished, with step 6 saved.
     for folder in client.folder.glob("out*"):
         shutil.rmtree(folder)
     assert "fingerprint" in client.refusal("sum input", (2,))

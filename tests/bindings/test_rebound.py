@@ -7,16 +7,15 @@ from tests.support.mpirun import needs_open_mpi
 pytestmark = needs_open_mpi
 LOOPS = '''
     LOOPS = [
-        "run.begin(**count(u))\\n while run.step():\\n  BODY\\n AFTER\\n run.finish()",
-        "for n in range(run.restore(), 9):\\n  u[...] += 1; BODY; run.end_step()\\n AFTER\\n"
-        " run.finish()",
+        "def add(n):\\n  nonlocal image\\n  BODY\\n run.no_test_steps()\\n"
+        " run.solve(**count(u), after_step=add)",
         "def add(n):\\n  nonlocal image\\n  BODY\\n run.solve(**count(u), after_step=add)"]
     folders = map(str, range(100))
     def start(loop, body, kind):
         u[...] = 0
         stack = [np.zeros(u.shape)]
         scope = dict(u=u, np=np, count=count, stack=stack)
-        text = loop.replace("BODY", body).replace("AFTER", "image = image / 9")
+        text = loop.replace("BODY", body)
         exec("def migrate(run, image):\\n " + text, scope)
         with open_run(next(folders), 9, compress="off") as run:
             run.protect_field("u", u, *where)
@@ -40,7 +39,7 @@ def test_so_is_one_that_began_in_place_or_has_no_last_output(tmp_path: Path) -> 
         assert "bound its name" in refusal(start, loop, body, "image")
     for first, last in ("run.output_steps(2)", ""), ("pass", "; n == 5 and run.end_here()"):
         body = "stack; image = image + u" + last
-        assert "bound its name" in refusal(start, f"{first}\\n {LOOPS[2]}", body, "image")""",
+        assert "bound its name" in refusal(start, f"{first}\\n {LOOPS[-1]}", body, "image")""",
           tmp_path)
 
 
@@ -61,11 +60,10 @@ def test_a_helper_may_reuse_its_parameter_and_hold_any_object(tmp_path: Path) ->
     def take(run, w, settings=Settings(), dead=weakref.proxy(np.zeros(1))):
         w += 1
         if w.max() > 2: w = -w
-        run.end_step()
     with open_run("run", 9) as run:
         run.protect_field("u", u, *where)
-        for n in range(run.restore(), 9): take(run, u)
-        run.finish()""", tmp_path)
+        run.no_test_steps()
+        run.solve(lambda n: take(run, u))""", tmp_path)
 
 
 def test_the_watch_keeps_no_variable_alive(tmp_path: Path) -> None:
@@ -75,35 +73,10 @@ def test_the_watch_keeps_no_variable_alive(tmp_path: Path) -> None:
         work = np.zeros(9)
         with open_run("run") as run:
             run.protect_field("u", u, *where)
-            run.restore()
-            work = weakref.ref(work)
-            assert work() is None
+            def drop(n):
+                nonlocal work
+                if n == 1:
+                    work = weakref.ref(work)
+                    assert work() is None
+            run.solve(**count(u), after_step=drop)
     start()""", tmp_path)
-
-
-def test_solve_does_not_start_from_what_a_restore_has_overwritten(tmp_path: Path) -> None:
-    check("""
-    def start(end, follows):
-        initial = np.zeros(u.shape)
-        now = [initial]
-        with open_run("first") as run:
-            run.protect_field("u", lambda: now[0], *where)
-            for n in range(run.restore(), end):
-                now[0] = now[0] + 1
-                run.end_step()
-            run.finish()
-        with open_run(f"second{end}", 9) as run:
-            run.protect_field("u", (lambda: initial) if follows else initial, *where)
-            run.solve(**count(initial))
-        assert np.all(initial == 9)
-    start(10, True)
-    with open_run("first") as run, open_run("stage", 9) as stage:
-        result = np.zeros(u.shape)
-        run.protect_field("u", lambda: result, *where)
-        run.restore()
-        run.finish()
-        stage.protect_field("u", result, *where)
-        stage.solve(**count(result))
-    assert np.all(result == 19)
-    for end, follows in (20, True), (30, False):
-        assert "holds that run's checkpoint" in refusal(start, end, follows)""", tmp_path)

@@ -85,18 +85,23 @@ def with_sbx(frames: Frames, bound: float) -> Outcome:
     with tempfile.TemporaryDirectory() as folder, sbx.Run(
             MPI.COMM_SELF, steps=1, checkpoint_folder=folder, checkpoint_copies=1) as run:
         series = sbx.Series(run, "u", frames.dtype, grid, ((0, 0, 0), grid), bound=bound, floor=1)
-        run.restore()
         back = np.zeros_like(frames)
-        began = time.perf_counter()
-        for step, frame in enumerate(frames):
-            series.append(step, frame)
-        run.finish()
+        starts: list[float] = []
+
+        def append(_: int) -> None:
+            starts.append(time.perf_counter())
+            for step, frame in enumerate(frames):
+                series.append(step, frame)
+
+        run.no_inputs()
+        run.no_test_steps()
+        run.solve(append)
         written = time.perf_counter()
         for step in reversed(series.steps):
             series.read(step, back[step])
         read_s = time.perf_counter() - written
         return Outcome(back, sum(path.stat().st_size for path in Path(folder).rglob("*-step*")),
-                       written - began, read_s)
+                       written - starts[0], read_s)
 
 
 def with_peer(name: str, together: int) -> Callable[[Frames, float], Outcome]:

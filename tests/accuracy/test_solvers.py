@@ -10,24 +10,24 @@ from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
 pytestmark = needs_open_mpi
 
 RIGHT = [
-    "Leapfrog,traces", "Leapfrog,fft,held,late=200", "Leapfrog,edges,filter=100,double",
+    "Leapfrog,traces", "Leapfrog,fft,late=200", "Leapfrog,edges,filter=100,double",
     "Elastic,traces", "Maxwell,steady,traces", "Pml,traces", "Born", "Schroedinger,traces",
     "Heat,ambient=300,traces", "Advection,euler_start", "ShallowWater,traces", "Shear,lift=0.002",
 ]
 # sbx may compress these or be exact.
 AWKWARD = [
     "Leapfrog,slows=300", "Leapfrog,hard_source=90", "Leapfrog,kinetic_only",
-    "Leapfrog,own_loop,substeps=2", "Maxwell,omit_hx,omit_hy,omit_hz", "Schroedinger,cubic=1e-4",
+    "Maxwell,omit_hx,omit_hy,omit_hz", "Schroedinger,cubic=1e-4",
     "Heat,heat_content", "Advection,squeeze=1.2", "Burgers", "Shear",
     "Elastic,unit_weights", "Heat,heater=0.05,thermostat=0.5", "Leapfrog,pumped=40",
-    "Leapfrog,fft,own_loop,late=200",
+    "Leapfrog,fft,untested,late=200",
     "Leapfrog,saved_counter", "Maxwell,window=16", "Advection,heun,speed=0.06,steps=20000",
 ]
 REFUSED = {
     "Leapfrog,unfollowed": "two results", "Leapfrog,counter": "two results",
     "Pml,forget_ax": "two results", "ShallowWater,unfollowed": "no longer uses",
     "Leapfrog,then_shot=1": "another problem", "Heat,then_width=4.01": "another problem",
-    "Leapfrog,counter,late=500,own_loop": "two results", "Leapfrog,then_units=100": "old units",
+    "Leapfrog,counter,late=500": "two results", "Leapfrog,then_units=100": "old units",
     "Leapfrog,traces,then_moved=3": "its receivers",
 }
 

@@ -13,7 +13,7 @@ pytestmark = needs_open_mpi
 BAD_INPUT = 64
 NEAR = [[4, 3, 2], [9, 5, 5], [20, 2, 4], [13, 14, 12]]
 FAR = [[13, 13, z] for z in range(10, 16)]
-LOOPS = pytest.mark.parametrize("loop", ["solve", "held", "own"])
+LOOPS = pytest.mark.parametrize("loop", ["solve", "output", "untested"])
 
 
 class Outcome(NamedTuple):
@@ -48,7 +48,7 @@ def test_traces_that_the_waves_have_hardly_reached(tmp_path: Path, loop: str) ->
     scenario: dict[str, Any] = {"receivers": FAR, "steps": 50}
     outcome = solve(tmp_path / "out", loop=loop, **scenario)
     expect_the_promise(tmp_path, outcome, **scenario)
-    assert outcome.steps_given_up == (0 if loop == "own" else 50)
+    assert outcome.steps_given_up == (0 if loop == "untested" else 50)
 
 
 @LOOPS
@@ -60,7 +60,7 @@ def test_loud_traces_survive_restarts_on_other_ranks(tmp_path: Path, loop: str) 
         assert np.array_equal(outcome.traces[:len(earlier)], earlier)
         earlier = outcome.traces
     expect_the_promise(tmp_path, outcome, receivers=NEAR, steps=400)
-    assert (outcome.ratio > 2) == (loop != "own") and outcome.steps_given_up == 0
+    assert (outcome.ratio > 2) == (loop != "untested") and outcome.steps_given_up == 0
     assert "step 400/400" in outcome.said
 
 

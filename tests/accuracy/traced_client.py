@@ -83,23 +83,17 @@ def main(scenario: Scenario) -> None:
     options: dict[str, Any] = {"steps": scenario.steps, "memory_bytes": 1 << 26, **scenario.options}
     with sbx.exit_on_error(), sbx.Run(comm, checkpoint_folder=scenario.folder, **options) as run:
         wave = Wave(run, scenario)
-        if scenario.loop == "held":
+        if scenario.loop != "solve":
             run.no_inputs()
-            run.begin(wave.step, wave.energy, wave.traces(scenario), last_step=scenario.steps)
-            while run.step() or not run.audit():
-                if run.steps_done() % 20 == 0:
-                    wave.energy()
-            run.finish()
-        elif scenario.loop == "own":
-            run.record(wave.traces(scenario))
-            restored = run.restore()
-            run.calibrate(wave.step, wave.energy, last_step=scenario.steps)
-            for n in range(restored, scenario.steps):
-                wave.step(n)
-                run.end_step(wave.energy() if run.wants_energy() else None)
-            run.finish()
-        else:
-            run.solve(wave.step, wave.energy, wave.traces(scenario), last_step=scenario.steps)
+        if scenario.loop == "untested":
+            run.no_test_steps()
+
+        def output(steps_done: int) -> None:
+            if steps_done % 20 == 0:
+                wave.energy()
+
+        run.solve(wave.step, wave.energy, wave.traces(scenario), last_step=scenario.steps,
+                  after_step=output if scenario.loop == "output" else None)
         traces, totals = run.traces(), run.statistics()
     if traces is not None:
         np.save(Path(scenario.folder, "traces.npy"), traces)

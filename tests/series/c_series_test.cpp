@@ -24,8 +24,13 @@ TEST(CSeries, HoldsComplexNumbersAndOutlivesItsRun) {
       "z", SBX_COMPLEX128, {1, 1, 4}, {{0, 0, rank}, {1, 1, 1}}, SBX_NORM_LOSSLESS, 0, 0, 0, 0};
   sbx_series* series = nullptr;
   sbx_check(sbx_series_create(run, &described, &series));
-  int64_t count = 0;
-  sbx_check(sbx_restore(run, &count));
+  sbx_check(sbx_no_inputs(run));
+  sbx_check(sbx_no_test_steps(run));
+  sbx_task_options tasks = sbx_default_task_options();
+  tasks.energy = 0;
+  sbx_check(sbx_plan_tasks(run, &tasks));
+  sbx_task task = SBX_NO_TASK;
+  while (task != SBX_STEP) sbx_check(sbx_next(run, &task, nullptr));
 
   const std::array<double, 2> own{1.0 * rank, -1.0 * rank};
   sbx_check(sbx_series_append(series, 7, own.data()));
@@ -34,13 +39,14 @@ TEST(CSeries, HoldsComplexNumbersAndOutlivesItsRun) {
   sbx_check(sbx_series_read(series, 7, &middle, pair.data()));
   EXPECT_THAT(pair, testing::ElementsAre(1, -1, 2, -2));
   EXPECT_EQ(sbx_series_read(series, 8, nullptr, pair.data()), SBX_BAD_INPUT);
-  sbx_check(sbx_finish(run));
+  while (task != SBX_NO_TASK) sbx_check(sbx_next(run, &task, nullptr));
   sbx_run_destroy(run);
+  int64_t count = 0;
   EXPECT_EQ(sbx_series_steps(series, 0, nullptr, &count), SBX_BAD_INPUT);
   sbx_series_destroy(series);
 
   // Each rank has a folder of its own, with its piece and a copy of one other.
-  sbx::Reader reader({folder}, {.step = 0});
+  sbx::Reader reader({folder}, {.step = 1});
   std::complex<double> value;
   const sbx::Box node{{0, 0, rank}, {1, 1, 1}};
   reader.read("z", 7, node, std::span<std::complex<double>>(&value, 1));

@@ -20,21 +20,24 @@ program fortran_series_checks
   whole = reshape([(sin(0.3 * i), i=1, product(grid))], grid)
   mine = whole(:, :, box%first(3):box%last(3))
 
-  call run%create(MPI_COMM_WORLD, sbx_options(steps=10, checkpoint_folder=folder))
+  call run%create(MPI_COMM_WORLD, sbx_options(steps=5, checkpoint_folder=folder))
   call series%create(run, "field", SBX_FLOAT32, grid, box, SBX_NORM_ABSOLUTE, bound=1d-3)
-  call run%restore(step)
-  do step = 1, 5
+  call run%no_inputs()
+  call run%no_test_steps()
+  call run%plan_tasks(energy=.false.)
+  do while (run%next(step))
+    if (run%task() /= SBX_OUTPUT) cycle
     call series%append(10 * step, step * mine)
+    if (step < 5) cycle
+    call series%erase(15, 30)
+    if (any(series%steps() /= [10, 40, 50])) error stop "wrong steps"
+    call series%read(40, corner, sbx_box([2, 3, 4], [3, 5, 7]))
+    if (maxval(abs(corner - 4 * whole(2:3, 3:5, 4:7))) > 1e-3) error stop "wrong box"
+    call series%read(10, mine)
+    if (maxval(abs(mine - whole(:, :, box%first(3):box%last(3)))) > 1e-3) error stop "wrong frame"
+    call series%append(60, corner, status)
+    if (status /= SBX_BAD_INPUT) error stop "an array of the wrong size was taken"
   end do
-  call series%erase(15, 30)
-  if (any(series%steps() /= [10, 40, 50])) error stop "wrong steps"
-  call series%read(40, corner, sbx_box([2, 3, 4], [3, 5, 7]))
-  if (maxval(abs(corner - 4 * whole(2:3, 3:5, 4:7))) > 1e-3) error stop "wrong box"
-  call series%read(10, mine)
-  if (maxval(abs(mine - whole(:, :, box%first(3):box%last(3)))) > 1e-3) error stop "wrong frame"
-  call series%append(60, corner, status)
-  if (status /= SBX_BAD_INPUT) error stop "an array of the wrong size was taken"
-  call run%finish()
   call series%destroy()
   call run%destroy()
   if (rank == 0) print *, "all passed"

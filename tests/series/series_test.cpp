@@ -53,19 +53,34 @@ Box slab_of(MPI_Comm comm, int axis) {
   return box;
 }
 
+/// Between calls it rests in its start task, or in the output task of `step`.
 struct Client {
   Client(MPI_Comm comm, const Options& options, SeriesOptions described, int axis = 0)
       : box(described.box = slab_of(comm, axis)),
         run(comm, options),
         series(run, described),
-        step(run.restore()) {}
+        tasks(run, {.energy = false, .start = true}) {
+    run.no_inputs();
+    run.no_test_steps();
+    go_to(Task::start);
+  }
+
+  void go_to(Task task) {
+    while (tasks.next() && tasks.task() != task) {
+    }
+    step = tasks.number();
+  }
 
   void run_to(std::int64_t last) {
     while (step < last) {
-      ++step;
+      go_to(Task::output);
       series.append(step, wave_at(step, box));
-      run.end_step();
     }
+  }
+
+  void finish() {
+    run.end_here(Ending::for_now);
+    go_to(Task::none);
   }
 
   double error_at(std::int64_t at) {
@@ -77,7 +92,8 @@ struct Client {
   Box box;
   Run run;
   Series<float> series;
-  std::int64_t step;
+  Tasks tasks;
+  std::int64_t step = 0;
 };
 
 class SeriesTest : public testing::Test {
@@ -115,7 +131,7 @@ class SeriesTest : public testing::Test {
   void run_whole(std::int64_t steps) const {
     Client client(MPI_COMM_WORLD, options_, described_);
     client.run_to(steps);
-    client.run.finish();
+    client.finish();
   }
 
   std::uintmax_t bytes_of_pieces() const {
@@ -139,7 +155,7 @@ TEST_F(SeriesTest, IsReadBackwardsWithinItsBoundDuringAndAfterTheRun) {
   client.run_to(70);
   EXPECT_LE(client.error_at(69), 1e-3);
   client.run_to(120);
-  client.run.finish();
+  client.finish();
   for (std::int64_t step = 120; step > 0; --step) {
     const double error = client.error_at(step);
     EXPECT_TRUE(error > 1e-5 && error <= 1e-3) << step << ": " << error;
@@ -190,7 +206,7 @@ TEST_F(SeriesTest, WhatIsKeptAfterTheEndReachesTheArchive) {
   {
     Client client(MPI_COMM_WORLD, options_, described_);
     client.run_to(60);
-    client.run.finish();
+    client.finish();
     auto image = wave_at(3, client.box);
     client.run.keep(Field<float>{"image", image, kGrid, client.box});
   }
@@ -210,7 +226,7 @@ TEST_F(SeriesTest, ErasingFreesTheSpace) {
   client.series.append(2, wave_at(5, client.box));
   EXPECT_THAT(client.series.steps(), ElementsAre(1, 2, 100));
   EXPECT_GT(client.error_at(2), 1);
-  client.run.finish();
+  client.finish();
   const auto before = bytes_of_pieces();
   client.series.erase();
   EXPECT_LT(bytes_of_pieces(), before / 50);
@@ -224,7 +240,7 @@ TEST_F(SeriesTest, LargeFramesGoToDiskBetweenCheckpointsAndEvenWithThoseOff) {
   client.run_to(700);
   client.error_at(1);
   EXPECT_GT(bytes_of_pieces(), 16 << 20);
-  client.run.finish();
+  client.finish();
 
   Reader reader({folder_});
   ASSERT_EQ(reader.arrays().size(), 1);
@@ -298,7 +314,7 @@ TEST_F(SeriesTest, ARefusedRecallLeavesTheRunWholeAndAStopRefusesWhatFollows) {
     EXPECT_THAT([&] { client.run.recall(image); }, refused("never kept"));
     client.run_to(7);
     client.run.keep(image);
-    client.run.finish();
+    client.finish();
   }
   Client client(MPI_COMM_WORLD, options_, described_);
   EXPECT_EQ(client.series.steps().size(), 7);
@@ -325,17 +341,22 @@ TEST_F(SeriesTest, MistakesAreRefusedOnEveryRank) {
         },
         refused("already"));
     client.run_to(1);
-    client.run.finish();
-    EXPECT_THAT([&] { client.run_to(2); }, refused("after the run's end"));
+    client.finish();
+    EXPECT_THAT([&] { client.series.append(2, wave_at(2, client.box)); },
+                refused("after the run's end"));
     orphan = client.series;
   }
   EXPECT_THAT([&] { std::ignore = orphan->steps(); }, refused("destroyed"));
 
-  sbx::Run run(MPI_COMM_WORLD, options_);
-  Series<double> doubles(run, {"wave", kGrid, slab_of(MPI_COMM_WORLD, 0)});
-  EXPECT_THAT([&] { std::ignore = doubles.steps(); }, refused("before the run was restored"));
-  run.restore();
-  EXPECT_THAT([&] { std::ignore = doubles.steps(); }, refused("of float32"));
+  {
+    sbx::Run run(MPI_COMM_WORLD, options_);
+    Series<double> doubles(run, {"wave", kGrid, slab_of(MPI_COMM_WORLD, 0)});
+    EXPECT_THAT([&] { std::ignore = doubles.steps(); }, refused("before the run was restored"));
+    run.no_test_steps();
+    Tasks tasks(run, {.energy = false, .start = true});
+    ASSERT_TRUE(tasks.next());
+    EXPECT_THAT([&] { std::ignore = doubles.steps(); }, refused("of float32"));
+  }
 
   options_.checkpoint = {};
   EXPECT_THAT([&] { Client(MPI_COMM_WORLD, options_, described_); }, refused("needs a store"));

@@ -23,12 +23,11 @@ def test_a_second_pass_keeps_just_the_frames_from_before_the_first_step(tmp_path
             if "stop" in words:
                 os.kill(os.getpid(), signal.SIGUSR1)
         advance = lambda a: np.add(u, a[0] * shape, out=u)
-        before = lambda n: n == 0 and counted.append(len(counted.steps), u)
-        if run.begin(**count(u) | dict(advance=advance), after_step=body, before_steps=before) == 0:
-            back.append(60, u)
-        while run.step() or not run.audit():
-            pass
-        run.finish()
+        def before(n):
+            if n == 0:
+                counted.append(len(counted.steps), u)
+                back.append(60, u)
+        run.solve(**count(u) | dict(advance=advance), after_step=body, before_steps=before)
         steps = back.steps, counted.steps, run.statistics().steps_given_up > 0
         comm.rank or print(*steps)"""
     # A rounded checkpoint makes the first pass lossy.
@@ -42,31 +41,31 @@ def test_it_gets_those_back_that_the_first_pass_has_erased_or_replaced(tmp_path:
     with sbx.exit_on_error(), open_run("out", compress=words[0]) as run:
         solver, first = swapping(run, u), u.copy()
         rolling, slot = (sbx.Series(run, name, u.dtype, *where) for name in ("rolling", "slot"))
-        if run.begin(**solver) == 0:
-            rolling.append(0, u), slot.append(7, u)
-        while run.step() or not run.audit():
-            if (n := run.steps_done()) == 1:
+        def before(n):
+            if n == 0:
+                rolling.append(0, u), slot.append(7, u)
+        def body(n):
+            if n == 1:
                 assert (rolling.read(0) == first).all() and (slot.read(7) == first).all()
                 rolling.append(1, u), rolling.erase(0, 0), slot.append(7, u)
-        run.finish()
+        run.solve(**solver, before_steps=before, after_step=body)
         comm.rank or print(rolling.steps, run.statistics().steps_given_up)"""
     assert start(program, tmp_path, "always").stdout == "[1] 0\n"
     assert start(program, tmp_path, "off").stdout == "[1] 100\n"
 
 
-def test_a_first_array_that_it_has_updated_takes_a_new_start(tmp_path: Path) -> None:
+def test_a_first_array_that_it_has_updated_is_kept_anew(tmp_path: Path) -> None:
     program = SWAP + """
     with sbx.exit_on_error(), open_run("out", compress=words[0]) as run:
-        if run.begin(**swapping(run, u)) == 0:
-            run.keep("sum", v, *where)
-        while run.step() or not run.audit():
-            if run.steps_done() == 50:
+        def body(n):
+            if n == 50:
                 run.recall("sum", v, *where)
                 assert not v.any()
                 run.keep("sum", v + 1, *where)
-        run.finish()"""
-    for compress, code in ("always", 0), ("off", 75), ("off", 0):
-        start(program, tmp_path, compress, code=code)
+        run.solve(**swapping(run, u), after_step=body,
+                  before_steps=lambda n: n or run.keep("sum", 0 * v, *where))"""
+    start(program, tmp_path, "always")
+    assert "starts over" in start(program, tmp_path, "off").stderr
 
 
 def test_the_output_sees_the_traces_of_its_own_step(tmp_path: Path) -> None:

@@ -51,16 +51,18 @@ def test_kills_leave_no_gap_and_no_wrong_frame(tmp_path: Path) -> None:
         box, grid = ((comm.rank, 0, 0), (1, 50, 60)), (comm.size, 50, 60)
         with sbx.exit_on_error(), sbx.Run(comm, steps=300, checkpoint_every_steps=7) as run:
             series = sbx.Series(run, "u", "f8", grid, box, bound=1e-3)
-            first, luck = run.restore(), random.Random(start)
-            assert series.steps == list(range(max(first - 200, 0), first))
-            victim, last = luck.randrange(comm.size), first + luck.randrange(30, 90)
-            for step in range(first, 300):
+            luck, death = random.Random(start), []
+            def begin(first):
+                assert series.steps == list(range(max(first - 200, 0), first))
+                death[:] = luck.randrange(comm.size), first + luck.randrange(30, 90)
+            def take(step):
                 series.append(step, np.cos(0.1 * (np.arange(3000) + step + comm.rank)))
                 series.erase(step - 200, step - 200)
-                if (comm.rank, step) == (victim, last) and start < 5:
+                if [comm.rank, step] == death and start < 5:
                     os.kill(os.getpid(), 9)
-                run.end_step()
-            run.finish()""")
+            run.no_inputs()
+            run.no_test_steps()
+            run.solve(take, before_steps=begin)""")
     said = run([BUILD / "bin/sbx", "run", "--machines=3", "--ranks=3", "--store",
                 tmp_path / "stores", "--", PYTHON, program]).stderr
     assert "incarnation 5" in said

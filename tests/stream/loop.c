@@ -1,27 +1,6 @@
-/* As loop.cpp, on end_step. */
+/* As loop.cpp, in a loop of tasks with no test steps. */
 #include <sbx/stream.h>
 #include <stdio.h>
-
-struct rows {
-  double* values;
-  int count, side;
-};
-
-static sbx_status step(void* context, int64_t n) {
-  (void)n;
-  const struct rows u = *(struct rows*)context;
-  for (int i = 0; i < u.count * (u.side + 2); ++i) ++u.values[i];
-  return SBX_OK;
-}
-
-static sbx_status energy(void* context, double* share) {
-  const struct rows u = *(struct rows*)context;
-  *share = 0;
-  for (int row = 0; row < u.count * (u.side + 2); row += u.side + 2) {
-    for (int i = row + 1; i <= row + u.side; ++i) *share += u.values[i] * u.values[i];
-  }
-  return SBX_OK;
-}
 
 void write_c(const char* folder, int rank, int ranks, int planes, int side, int steps, int output,
              double* u) {
@@ -43,21 +22,20 @@ void write_c(const char* folder, int rank, int ranks, int planes, int side, int 
   sbx_check(sbx_no_stale_ghosts(run));
   sbx_check(sbx_stream_create(run, "movie", &movie));
   sbx_check(sbx_stream_append(movie, SBX_HEADER, "head\n", 5));
-  sbx_check(sbx_restore(run, &n));
-  struct rows rows = {u, planes * side, side};
-  const sbx_experiment solver = {
-      .step = step, .energy = energy, .context = &rows, .last_step = steps};
-  sbx_calibration calibration;
-  sbx_check(sbx_calibrate(run, &solver, &calibration));
-  while (++n <= steps) {
-    sbx_check(step(&rows, n - 1));
+  sbx_task_options tasks = sbx_default_task_options();
+  tasks.energy = 0;
+  sbx_check(sbx_plan_tasks(run, &tasks));
+  sbx_check(sbx_no_test_steps(run));
+  for (sbx_task task; sbx_check(sbx_next(run, &task, &n)), task != SBX_NO_TASK;) {
+    if (task == SBX_STEP) {
+      for (int i = 0; i < planes * side * (side + 2); ++i) ++u[i];
+      continue;
+    }
     char line[32];
     if (output > 0) sbx_check(sbx_stream_append(movie, n, line, sprintf(line, "%d\n", (int)n)));
     if (output > 1)
       sbx_check(sbx_stream_append_field(movie, n, u, sizeof *u, field.grid, field.box, &halo));
-    sbx_check(sbx_end_step(run, NULL, NULL));
   }
-  sbx_check(sbx_finish(run));
   sbx_check(sbx_stream_append_parts(movie, SBX_TRAILER, &rank, sizeof rank));
   sbx_stream_destroy(movie);
   sbx_run_destroy(run);

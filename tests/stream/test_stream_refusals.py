@@ -16,7 +16,7 @@ MISTAKES = """
             assert words in str(error), error
         else:
             assert False, words
-    with sbx.exit_on_error(), open_run("held", steps=1) as run:
+    with sbx.exit_on_error(), open_run("out", steps=1) as run:
         run.protect_field("u", u, *where)
         log = sbx.Stream(run, "log")
         refused("already", sbx.Stream, run, "./log")
@@ -31,25 +31,16 @@ MISTAKES = """
         sbx.Stream(run, "vectors").append_field(0, u.reshape(-1, 2), *where)
         refused("has 16 values", log.append_field, 0, u[0], *where)
         refused("repeat it or miss it", log.append, 1, "x")
-        run.begin(**count(u))
-        refused("make it before", sbx.Stream, run, "late")
-        refused("the header", log.append, 0, "x")
-        refused("repeat it or miss it", log.append, 1, "x")
-        while run.step():
+        def before(_):
+            refused("make it before", sbx.Stream, run, "late")
+            refused("the header", log.append, 0, "x")
+            refused("repeat it or miss it", log.append, 1, "x")
+        def after(_):
             refused("repeat it or miss it", log.append, 2, "x")
+            refused("the trailer", log.append, log.TRAILER, "x")
             log.append(1, "step")
-        refused("repeat it or miss it", log.append, 1, "x")
-        refused("the trailer", log.append, log.TRAILER, "x")
-        run.finish()
-        refused("repeat it or miss it", log.append, 1, "x")
-    with sbx.exit_on_error():
-        run = open_run("own")
-        log = sbx.Stream(run, "log")
-        run.restore()
-        run.end_step()
-        refused("before its end_step", log.append, 1, "x")
-        log.append(2, "x")
-        run.finish()"""
+        run.solve(**count(u), before_steps=before, after_step=after)
+        refused("repeat it or miss it", log.append, 1, "x")"""
 # Takes the last step, whether it has the stream, and the source's amplitude.
 LOG = """
     with sbx.exit_on_error(), open_run("out") as run:
@@ -67,8 +58,8 @@ LOG = """
 
 
 def test_misplaced_frames_are_refused_and_leave_nothing(tmp_path: Path) -> None:
-    assert "never ended" in start(MISTAKES, tmp_path, code=64).stderr
-    assert (tmp_path / "held/log").read_text() == "step"
+    start(MISTAKES, tmp_path)
+    assert (tmp_path / "out/log").read_text() == "step"
 
 
 def test_a_refused_start_leaves_the_file_alone(tmp_path: Path) -> None:
@@ -177,20 +168,20 @@ def test_a_run_that_never_saved_starts_again_on_other_disks(
     assert (tmp_path / "log").read_text() == "xxx"
 
 
-def test_a_whole_file_is_kept_though_its_program_left_finish_out(tmp_path: Path) -> None:
+def test_a_whole_file_is_kept_though_its_run_never_finished(tmp_path: Path) -> None:
     program = """
-    with sbx.exit_on_error():
-        run = open_run("out", steps=3, checkpoint_fingerprint="shot")
+    def leave():
+        comm.Barrier()
+        MPI.Finalize()
+        os._exit(0)
+    with sbx.exit_on_error(), open_run("out", steps=3, checkpoint_fingerprint="shot") as run:
         run.protect_field("u", u, *where)
         log = sbx.Stream(run, "log")
-        run.begin(**count(u))
-        while run.step():
-            log.append(run.steps_done(), words[0])
-        comm.Barrier()
-        exec(words[1])"""
-    start(program, tmp_path, "x", "MPI.Finalize(); os._exit(0)")
+        run.solve(**count(u), after_step=lambda n: log.append(n, words[0]),
+                  bearable=leave if words[0] == "x" else None)"""
+    start(program, tmp_path, "x")
     shutil.rmtree(tmp_path / "stores")
-    start(program, tmp_path, "y", "run.finish()", code=64)
+    start(program, tmp_path, "y", code=64)
     assert (tmp_path / "out/log").read_text() == "xxx"
 
 

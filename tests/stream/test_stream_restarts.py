@@ -55,18 +55,11 @@ PROGRAM = """if True:
         movie.append_field(movie.HEADER, u, *where)
         if job["loop"] == "solve":
             run.solve(**solver, after_step=write)
-        elif job["loop"] == "held":
-            run.begin(**solver)
-            while run.step():
-                write(run.steps_done())
         else:
-            for n in range(run.restore(), job["steps"]):
-                u += 1
-                write(n + 1)
-                run.end_step()
-        run.finish()
+            run.no_test_steps()
+            run.solve(lambda n: np.add(u, 1, out=u), after_step=write)
         movie.append(movie.TRAILER, "end")"""
-# Takes the folder, `compress`, and the noise that its audit bears.
+# Takes the folder, `compress`, and the noise that it can bear.
 TWO_PASSES = """
     rows = where[1]
     columns = (0, 2 * comm.rank, 0), (12, 2, 4)
@@ -82,13 +75,9 @@ TWO_PASSES = """
         run.protect_field("u", u, *where)
         movie = sbx.Stream(run, "movie")
         movie.append(movie.HEADER, "head")
-        run.begin(advance=advance, energy=lambda: float(np.sum(u * u)))
-        while True:
-            while run.step():
-                movie.append_field(run.steps_done(), u, *where)
-            if run.audit(float(words[2])):
-                break
-        run.finish()
+        run.solve(advance=advance, energy=lambda: float(np.sum(u * u)),
+                  after_step=lambda n: movie.append_field(n, u, *where),
+                  bearable=lambda: float(words[2]))
         movie.append(movie.TRAILER, "end")"""
 
 
@@ -108,7 +97,7 @@ def go(root: Path, code: int = 0, machines: int = 2, **job: Any) -> bytes:
     return next(root.glob("**/film/movie")).read_bytes()
 
 
-@pytest.mark.parametrize("loop", ["solve", "held", "own"])
+@pytest.mark.parametrize("loop", ["solve", "untested"])
 def test_a_stop_a_failure_other_ranks_and_a_repeat(tmp_path: Path, loop: str) -> None:
     assert unbroken(60).startswith(go(tmp_path, 75, loop=loop, stops_at=12))
     go(tmp_path, 70, 3, loop=loop, fails_at=54)
@@ -139,34 +128,6 @@ def test_the_archive_alone_gives_the_file(tmp_path: Path) -> None:
     for place in "out", "stores":
         shutil.rmtree(tmp_path / place)
     assert go(tmp_path, machines=3, archive="archive", fails_at=1) == unbroken(60)
-
-
-def test_a_save_leaves_out_the_frames_of_a_step_that_has_not_ended(tmp_path: Path) -> None:
-    """A group is saved at the top of a turn, by which each run has announced its next step."""
-    program = """
-    with sbx.exit_on_error(), open_run("a", 9, checkpoint_fingerprint="a") as a, open_run(
-            "b", 9, checkpoint_fingerprint="b") as b:
-        a.protect_field("u", u, *where)
-        b.protect_field("v", v, *where)
-        log = sbx.Stream(b, "log")
-        a.restore()
-        n = b.restore() + 1
-        log.append(n, f"({n}")
-        turns = sbx.Turns(a, b)
-        while turns.next():
-            if n == int(words[0]):
-                raise sbx.Error("as asked", 70)
-            if n == 4:
-                a.save_next()
-            a.end_step()
-            b.end_step()
-            log.append(n, ")")
-            if (n := n + 1) <= 9:
-                log.append(n, f"({n}")"""
-    start(program, tmp_path, 7, code=70)
-    said = start(program, tmp_path, 0).stderr
-    assert "checkpoint of step 4" in said and "log may NOT be whole" in said  # It has no finish.
-    assert (tmp_path / "b/log").read_text() == "".join(f"({n})" for n in range(1, 10))
 
 
 def test_each_byte_is_stored_once(tmp_path: Path) -> None:

@@ -11,7 +11,6 @@ import signal
 import sys
 import tempfile
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -23,20 +22,6 @@ from . import flows, waves
 from .base import Array, Solver, State, comm
 
 STRIDE = 10
-
-
-def own_loop(solver: Solver, steps: int, after_step: Callable[[int], None]) -> None:
-    run = solver.run
-    if traces := solver.traces():
-        run.record(traces)
-    done = run.restore()
-    run.calibrate(solver.step, solver.energy, last_step=steps)
-    for n in range(done, steps):
-        for _ in range(int(solver.twists.get("substeps", 1))):
-            solver.step(n)
-        after_step(n + 1)
-        run.end_step(solver.energy() if run.wants_energy() else None)
-    run.finish()
 
 
 def start(kind: type[Solver], twists: dict[str, float], states: dict[int, State], stop_at: int = 0,
@@ -54,15 +39,9 @@ def start(kind: type[Solver], twists: dict[str, float], states: dict[int, State]
             if done == stop_at:
                 os.kill(os.getpid(), signal.SIGUSR1)
 
-        if "own_loop" in twists:
-            own_loop(solver, steps, after_step)
-        elif "held" in twists:
-            run.begin(solver.step, solver.energy, solver.traces())
-            while run.step() or not run.audit():
-                after_step(run.steps_done())
-            run.finish()
-        else:
-            run.solve(solver.step, solver.energy, solver.traces(), after_step=after_step)
+        if "untested" in twists:
+            run.no_test_steps()
+        run.solve(solver.step, solver.energy, solver.traces(), after_step=after_step)
         return solver, run.traces() if "traces" in twists else None, run.statistics()
 
 

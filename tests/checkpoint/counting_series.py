@@ -26,11 +26,13 @@ def main(folder: str, steps: int, erase: bool) -> None:
                                       checkpoint_fingerprint="cosines") as run:
         kept = sbx.Series(run, "kept", "f8", GRID, box)
         scratch = sbx.Series(run, "scratch", "f8", GRID, box)
-        for step in range(run.restore(), steps):
-            kept.append(step, frame(step)[first:end])
-            scratch.append(step, frame(step)[first:end])
-            run.end_step()
-        run.finish()
+
+        def append(steps_done: int) -> None:
+            for series in kept, scratch:
+                series.append(steps_done - 1, frame(steps_done - 1)[first:end])
+
+        run.no_test_steps()
+        run.solve(lambda step: None, after_step=append)
         if erase:
             scratch.erase(0, steps)
 

@@ -9,6 +9,53 @@ import pytest
 
 from tests.support.mpirun import BUILD, CACHE, PYTHON, Result, mpirun, run
 
+# `solve_until` drops its run after `last` steps, unless that is -1. An exception gives up the save
+# under way, so it first waits for the run's last one, and for the archive if it has one.
+DROPS = """
+    import contextlib, json
+    class Dropped(Exception):
+        pass
+    def logged():
+        lines = set()
+        for folder, _, names in os.walk(sys.argv[1]):
+            if "events.jsonl" in names:
+                with contextlib.suppress(OSError), open(folder + "/events.jsonl") as file:
+                    lines.update((folder, line) for line in file.read().split("\\n")[:-1])
+        return lines
+    def await_event(run, step, names, earlier=set()):
+        "Returns the names once every machine has logged one of them."
+        machines = len(set(comm.allgather(os.environ["SBX_MACHINE"])))
+        while True:
+            run.progress()
+            events = [json.loads(line) for _, line in logged() - earlier] if comm.rank == 0 else []
+            found = comm.bcast([one["event"] for one in events
+                                if one["event"] in names and one["step"] == step])
+            if len(found) >= machines:
+                return found
+    def solve_until(run, last, every=10, has_archive=False, before_steps=lambda n: None,
+                    after_step=lambda n: None, **solver):
+        first, saved, earlier = 0, None, logged() if last >= 0 else set()
+        def drop(n):
+            nonlocal saved
+            if last < 0:
+                return
+            given_up = run.statistics().steps_given_up
+            due = (given_up + n - 1) // every * every
+            if due > given_up + first and (n == last or given_up + n == due + every):
+                ends = "checkpoint_saved", "checkpoint_failed", "checkpoint_skipped"
+                saved = due if ends[0] in await_event(run, due, ends, earlier) else saved
+            if n != last:
+                return
+            if has_archive and saved is not None:
+                await_event(run, saved, ("checkpoint_archived", "archive_failed"), earlier)
+            raise Dropped
+        def begin(n):
+            nonlocal first
+            before_steps(first := n)
+            drop(n)
+        with contextlib.suppress(Dropped):
+            run.solve(**solver, before_steps=begin, after_step=lambda n: (after_step(n), drop(n)))
+"""
 # `u` counts the steps of `count`.
 PRELUDE = """if True:
     import os, signal, sys, numpy as np, sbx
@@ -27,20 +74,19 @@ PRELUDE = """if True:
     def count(w):
         return dict(sources=lambda n: [1.0], advance=lambda s: np.add(w, s[0], out=w),
                     energy=lambda: float(np.sum(w * w)))
-"""
+""" + DROPS
 # Takes the folder, the last step, the step at which it is dropped (or -1), and options.
 COUNTER = """
     options = dict(word.split("=") for word in words[3:])
+    def output(n):
+        if n % 5 == 0:
+            frames.append(n, u)
     with sbx.exit_on_error():
         run = open_run(words[0], checkpoint_every_steps=10, **options)
         run.protect_field(os.environ.get("ITEM", "u"), u, *where)
         frames = sbx.Series(run, "frames", u.dtype, *where)
-        run.begin(**count(u), last_step=int(words[1]))
-        while run.steps_done() != int(words[2]) and run.step():
-            if run.steps_done() % 5 == 0:
-                frames.append(run.steps_done(), u)
-        if int(words[2]) < 0:
-            run.finish()
+        solve_until(run, int(words[2]), has_archive="checkpoint_archive" in options,
+                    **count(u), last_step=int(words[1]), after_step=output)
         del frames, run"""
 FULL_DISK = r"""
     #define _GNU_SOURCE

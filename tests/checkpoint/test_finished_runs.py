@@ -29,28 +29,22 @@ LOSSY = """
         def advance(_):
             there.exchange(u, lines)
             back.exchange(np.roll(lines, 1, 0), u)
-        run.begin(advance=advance, energy=lambda: float(np.sum(u * u)))
-        while run.steps_done() != int(words[1]):
-            if run.step():
-                Path("stepped").touch()
-                if run.steps_done() % 10 == 0:
-                    frames.append(run.steps_done(), u)
-            elif run.audit():
-                run.finish()
-                break
+        def output(n):
+            Path("stepped").touch()
+            if n % 10 == 0:
+                frames.append(n, u)
+        solve_until(run, int(words[1]), every=20, has_archive=True, advance=advance,
+                    energy=lambda: float(np.sum(u * u)), after_step=output)
         del frames, there, back, run"""
-UNARCHIVED = LOSSY.replace('checkpoint_archive="archive"', "checkpoint_copies=2")
-IN_TURN = """
-    with sbx.exit_on_error(), open_run(words[0] + "/a", checkpoint_fingerprint="a") as a, \\
-            open_run(words[0] + "/b", checkpoint_fingerprint="b") as b:
-        for run, w in (a, u), (b, v):
+UNARCHIVED = LOSSY.replace('checkpoint_archive="archive"', "checkpoint_copies=2").replace(
+    "has_archive=True, ", "")
+IN_SEQUENCE = """
+    for name, w in ("a", u), ("b", v):
+        with sbx.exit_on_error(), open_run(f"{words[0]}/{name}",
+                                           checkpoint_fingerprint=name) as run:
             run.protect_field("u", w, *where)
-            assert run.begin(**count(w), last_step=int(words[2])) == int(words[1])
-        turns = sbx.Turns(a, b)
-        while turns.next() and a.step() & b.step():
-            pass
-        b.finish()
-        a.finish()"""
+            run.solve(**count(w), last_step=int(words[2]), before_steps=(began := []).append)
+        assert began == [int(words[1])]"""
 
 
 def test_a_result_outlasts_an_unfinished_pass_with_a_lower_tolerance(tmp_path: Path) -> None:
@@ -175,7 +169,7 @@ def test_an_archive_keeps_the_user_s_own_drafts(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("lost", [1, 2, 3])
 def test_a_result_outlives_any_two_machines(tmp_path: Path, lost: int) -> None:
-    program = COUNTER.replace("run.finish()", 'run.finish(); run.keep("image", 2 * u, *where)')
+    program = COUNTER.replace("del frames", 'run.keep("image", 2 * u, *where); del frames')
     start(program, tmp_path, "out", 5, -1, machines=4)
     for machine in 0, lost:
         shutil.rmtree(tmp_path / f"stores/{machine}")
@@ -207,12 +201,12 @@ def test_its_command_replaces_a_finished_run_s_damaged_copies(tmp_path: Path, st
     sbx("verify", tmp_path / "stores")
 
 
-def test_a_copy_of_runs_in_turn_goes_on_in_stores_of_its_own(tmp_path: Path) -> None:
-    start(IN_TURN, tmp_path, "out", 0, 20)
+def test_a_copy_of_two_runs_goes_on_in_stores_of_its_own(tmp_path: Path) -> None:
+    start(IN_SEQUENCE, tmp_path, "out", 0, 20)
     shutil.copytree(tmp_path / "out", tmp_path / "copy")
-    start(IN_TURN, tmp_path, "copy", 20, 40)
-    start(IN_TURN, tmp_path, "copy", 40, 50)
-    start(IN_TURN, tmp_path, "out", 20, 30)
+    start(IN_SEQUENCE, tmp_path, "copy", 20, 40)
+    start(IN_SEQUENCE, tmp_path, "copy", 40, 50)
+    start(IN_SEQUENCE, tmp_path, "out", 20, 30)
     assert [np.max(exported(tmp_path, f"{folder}/{run}"))
             for folder in ("out", "copy") for run in "ab"] == [30, 30, 50, 50]
 
@@ -254,7 +248,7 @@ def test_a_program_with_other_arrays_claims_nothing(tmp_path: Path,
 
 def test_a_result_short_of_its_budget_outlasts_more_steps_that_will_not_count(
         tmp_path: Path) -> None:
-    short = UNARCHIVED.replace("run.begin(", "run.begin(last_step=50, ")
+    short = UNARCHIVED.replace("every=20, ", "every=20, last_step=50, ")
     start(short, tmp_path, 1e-2, -1)
     assert "starts over" in start(UNARCHIVED, tmp_path, 1e-9, 81).stderr
     (tmp_path / "stepped").unlink()
@@ -280,10 +274,9 @@ def test_a_later_run_goes_on_when_an_earlier_one_goes_back_to_its_result(tmp_pat
         if int(words[1]) < 0:
             run = open_run("second", checkpoint_fingerprint="second", checkpoint_every_steps=10)
             run.protect_field("v", v, *where)
-            assert run.restore() == int(words[2])
-            for _ in range(11):
-                v += 1
-                run.end_step()
+            first, began = int(words[2]), []
+            solve_until(run, first + 11, **count(v), before_steps=began.append)
+            assert began == [first]
             del run"""
     start(program, tmp_path, 1e-2, -1, 0)
     start(program, tmp_path, 1e-9, 21)
@@ -301,10 +294,8 @@ def test_an_extension_counts_when_the_machine_with_the_old_mark_is_back(tmp_path
     os.chdir(f"disks/{host}")
     with sbx.exit_on_error(), open_run("out", int(words[2]), compress="lossless") as run:
         run.protect_field("u", u, *where)
-        assert run.begin(**count(u)) == int(words[1])
-        while run.step():
-            pass
-        run.finish()"""
+        run.solve(**count(u), before_steps=(began := []).append, after_step=lambda n: None)
+    assert began == [int(words[1])]"""
     for hosts, first, last in ("abcd", 0, 10), ("bcd", 10, 20), ("acd", 20, 20):
         start(program, tmp_path, hosts, first, last, machines=len(hosts))
 
@@ -414,10 +405,8 @@ def test_an_emptied_folder_with_its_old_archive_can_resume(tmp_path: Path,
     monkeypatch.setenv("SBX_FINGERPRINT", "counter")
     start(COUNTER, tmp_path, "out", 20, -1, "checkpoint_archive=archive")
     shutil.rmtree(tmp_path / "out")
-    program = COUNTER.replace("run.steps_done() != int(words[2])",
-                              "not 0 <= int(words[2]) <= run.steps_done()")
-    for last in 11, -1:
-        start(program, tmp_path, "out", 20, last, "checkpoint_archive=archive")
+    for last in 20, -1:
+        start(COUNTER, tmp_path, "out", 20, last, "checkpoint_archive=archive")
 
 
 def test_the_tools_know_a_reused_name_s_run_before_its_first_save(tmp_path: Path) -> None:

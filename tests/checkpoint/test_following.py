@@ -8,13 +8,14 @@ from typing import Any
 import numpy as np
 import pytest
 
+from tests.checkpoint.folders import DROPS
 from tests.support.mpirun import BUILD, CACHE, PYTHON, mpirun, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 # Each rank is a machine. The state counts the steps, times `rate`. `stops_at` leaves the run
 # unfinished, with that step saved. A `reader` then takes so many steps, and reads the frames.
-PROGRAM = """if True:
-    import json, os, sys, numpy as np, sbx
+PROGRAM = "if True:" + DROPS + """
+    import os, sys, numpy as np, sbx
     from pathlib import Path
     from mpi4py import MPI
     comm, root, job = MPI.COMM_WORLD, Path(sys.argv[1]), json.loads(sys.argv[2])
@@ -27,14 +28,14 @@ PROGRAM = """if True:
         run.protect_field("u", u, grid, box)
         frames = sbx.Series(run, "frames", u.dtype, grid, box, norm="absolute", bound=job["bound"])
         run.no_inputs()
-        run.begin(advance=lambda a: np.add(u, a[0], out=u), sources=lambda n: [job["rate"]],
-                  energy=lambda: float(np.sum(u * u)), last_step=job["steps"],
-                  before_steps=began.append)
-        while run.steps_done() != (job["stops_at"] or -2) + 1 and run.step():
-            if run.steps_done() % 5 == 0:
-                frames.append(run.steps_done(), u)
+        def output(n):
+            if n % 5 == 0:
+                frames.append(n, u)
+        solve_until(run, (job["stops_at"] or -2) + 1, job["stops_at"],
+                    advance=lambda a: np.add(u, a[0], out=u), sources=lambda n: [job["rate"]],
+                    energy=lambda: float(np.sum(u * u)), last_step=job["steps"],
+                    before_steps=began.append, after_step=output)
         if not job["stops_at"]:
-            run.finish()
             assert (u == job["steps"] * job["rate"]).all()
             assert frames.steps == list(range(5, job["steps"] + 1, 5))
         if job["reader"]:

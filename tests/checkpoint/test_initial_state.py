@@ -21,19 +21,18 @@ PROGRAM = """
         def advance(_):
             there.exchange(u, lines)
             back.exchange(np.roll(lines, 1, 0), u)
-        run.begin(advance=advance, energy=lambda: float(np.sum(u * u)))
-        while run.step():
-            pass
-        comm.barrier()
-        for machine in words[1] * (comm.rank == 0):
-            assert [os.truncate(file, 8) for file in Path("stores", machine).glob("**/parked*")]
-        comm.barrier()
-        assert not run.audit(0)
-        assert (u == first).all()
-        while run.step():
-            pass
-        run.audit(np.inf)
-        run.finish()"""
+        def spoil(n):
+            if n < 40 or len(passes) > 1:
+                return
+            comm.barrier()
+            for machine in words[1] * (comm.rank == 0):
+                assert [os.truncate(f, 8) for f in Path("stores", machine).glob("**/parked*")]
+            comm.barrier()
+        passes = []
+        run.solve(advance=advance, energy=lambda: float(np.sum(u * u)), after_step=spoil,
+                  before_steps=lambda n: passes.append((u == first).all()),
+                  bearable=lambda: 0 if len(passes) == 1 else np.inf)
+        assert passes == [True, True]"""
 
 
 @pytest.mark.parametrize("machines, failed, code", [("abc", "c", 0), ("aab", "a", 0),

@@ -16,33 +16,32 @@ def test_a_running_job_gives_a_disk_back_the_pieces_of_all_runs(tmp_path: Path,
                                                                 every_s: int) -> None:
     program = """
     import time
-    result = list(Path("stores/1").glob("checkpoints/*/*-step15-*.piece"))
-    with sbx.exit_on_error(), open_run("next", 3000, checkpoint_every_s=int(words[0]),
-                                       compress="lossless") as run:
-        run.protect_field("u", u, *where)
-        run.begin(**count(u))
+    lost = list(Path("stores/1").glob("checkpoints/*/*-step15-*.piece"))
+    def lose_pieces(n):
         run.keep("image", u, *where)
         run.recall("image", v, *where)
-        image = max(Path("stores/1").glob("runs/**/*.piece"))
-        lost = [*result, image]
+        lost.append(max(Path("stores/1").glob("runs/**/*.piece")))
         comm.Barrier()
         for piece in lost * comm.rank:
             piece.unlink()
         comm.Barrier()
-        while not comm.bcast(all(piece.exists() for piece in lost)):
-            assert run.step()
-            time.sleep(0.01)
-            if words[0] != "0":
-                run.save_next()
-        run.end_here()
-        run.finish()"""
+    def wait_for_them(n):
+        if comm.bcast(all(piece.exists() for piece in lost)):
+            return run.end_here()
+        assert n < 3000
+        time.sleep(0.01)
+        if words[0] != "0":
+            run.save_next()
+    with sbx.exit_on_error(), open_run("next", 3000, checkpoint_every_s=int(words[0]),
+                                       compress="lossless") as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u), before_steps=lose_pieces, after_step=wait_for_them)"""
     start(COUNTER, tmp_path, "shot", 15, -1)
     start(program, tmp_path, every_s)
 
 
 def test_a_damaged_frame_that_only_the_fallback_lists_is_replaced(tmp_path: Path) -> None:
-    program = COUNTER.replace("frames.append(run.steps_done(), u)",
-                              "frames.erase(0, 100), frames.append(run.steps_done(), u)")
+    program = COUNTER.replace("frames.append(n, u)", "frames.erase(0, 100), frames.append(n, u)")
     start(program, tmp_path, "out", 20, -1)
     part = next(tmp_path.glob("stores/0/**/*-step10.list"))
     piece = part.with_name(part.stem + "-rank0.piece")

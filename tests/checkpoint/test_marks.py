@@ -31,13 +31,7 @@ SUM = """
         if words[1] in ("sum", "bytes", "note"):
             run.protect_bytes("sum", v.tobytes, is_note=words[1] == "note",
                               load=lambda saved: np.copyto(v.ravel(), np.frombuffer(saved)))
-        if words[1] == "held":
-            run.begin(**solver)
-            while run.step():
-                pass
-            run.finish()
-        else:
-            run.solve(**solver, after_step=add if words[1] in ("sum", "body") else None)
+        run.solve(**solver, after_step=add if words[1] in ("sum", "body") else None)
     say(f"sum {v.max():g};")"""
 ARCHIVE = "checkpoint_archive=archive"
 FINGERPRINT = "checkpoint_fingerprint=shot"
@@ -61,7 +55,7 @@ def refusal(root: Path, folder: str, loop: str, *options: str) -> str:
     return said
 
 
-@pytest.mark.parametrize("loop", ["sum", "body", "bytes", "held"])
+@pytest.mark.parametrize("loop", ["sum", "body", "bytes"])
 def test_an_emptied_folder_resumes_only_with_a_fingerprint(tmp_path: Path, loop: str) -> None:
     stop(tmp_path, loop)
     shutil.rmtree(tmp_path / "out")

@@ -15,10 +15,9 @@ PROGRAM = """
     del os.environ["SBX_STORE"]
     with sbx.exit_on_error(), open_run("out", compress="lossless") as run:
         run.protect_field("u", u, *where)
-        assert run.begin(**count(u), last_step=int(words[2])) == int(words[1])
-        while run.step():
-            pass
-        run.finish()
+        run.solve(**count(u), last_step=int(words[2]), before_steps=(began := []).append,
+                  after_step=lambda n: None)
+    assert began == [int(words[1])]
     assert (u == int(words[2])).all()"""
 
 

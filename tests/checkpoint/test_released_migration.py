@@ -41,8 +41,9 @@ PROGRAM = """
         u = np.cos(2 * np.pi * x / N) * np.cos(0.01 * (N * y + z))
         frames = sbx.Series(forward, "u", u.dtype, (N, N, N), rows)
         if "mistake" in words:
-            forward.begin(**strings(forward, u))
-            forward.finish()
+            # The new pass is dropped before its first step.
+            solve_until(forward, 0, **strings(forward, u))
+            sys.exit(75)
         forward.solve(**strings(forward, u), after_step=lambda n: n % 100 or frames.append(n, u))
         if "forward" in words:
             sys.exit()

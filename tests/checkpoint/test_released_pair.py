@@ -20,8 +20,7 @@ PROGRAM = """
         run.protect_wave_pair("w", u, previous, c2, (2, 8, 8), ((comm.rank, 0, 0), u.shape),
                               (1, 1, 1), 1)
         if words[0] == "steady":
-            step(run.restore())
-            run.end_step()
+            run.no_test_steps()
         run.solve(step, lambda: float(np.sum((u - previous) ** 2 / 0.5 - u * lap(previous))))
     for n in range(200):
         step(n, *truth)

@@ -1,8 +1,6 @@
 """A run is refused if a kept array that its steps have read has since been replaced."""
 from pathlib import Path
 
-import pytest
-
 from tests.checkpoint.folders import start
 from tests.support.mpirun import needs_open_mpi
 
@@ -27,70 +25,32 @@ RUNS = """
         run.protect_bytes("image", image.tobytes,
                           lambda saved: np.copyto(image.ravel(), np.frombuffer(saved)))
         return run
-    def loop(run, body=lambda n: None):
-        while run.step():
-            body(run.steps_done())
+    def solve(run, before_steps):
+        def add(n):
             np.add(image, got, out=image)
-            if run.steps_done() == int(words[2]):
+            if n == int(words[2]):
                 os.kill(os.getpid(), signal.SIGUSR1)
-        run.finish()
+        run.solve(**count(v), last_step=int(words[1]), before_steps=before_steps, after_step=add)
         comm.rank or print(f"image {image.max():g};")"""
 SOURCE_FIRST = RUNS + """
     with sbx.exit_on_error(), source(int(words[0])) as recall, open_reader(*words[3:]) as reader:
-        reader.begin(**count(v), last_step=int(words[1]))
-        recall()
-        loop(reader)"""
-READER_FIRST = RUNS + """
-    with sbx.exit_on_error(), open_reader(*words[3:]) as reader:
-        reader.begin(**count(v), last_step=int(words[1]))
-        with source(int(words[0])) as recall:
-            recall()
-            loop(reader)"""
-# Each 30 of the reader's steps have a window of 10 more steps of the source.
-WINDOWS = RUNS + """
-    def read_window(n):
-        if n % 30 == 0:
-            reader.save_next()
-        if n % 30 == 1:
-            window = 10 * (1 + (n - 1) // 30)
-            with source(window, words[0].format(window)) as recall:
-                recall()
-    with sbx.exit_on_error(), open_reader() as reader:
-        reader.protect_bytes("window", got.tobytes,
-                             lambda saved: np.copyto(got.ravel(), np.frombuffer(saved)))
-        reader.begin(**count(v), last_step=int(words[1]))
-        loop(reader, read_window)"""
+        solve(reader, lambda n: recall())"""
 
 
-@pytest.mark.parametrize("program", [SOURCE_FIRST, READER_FIRST], ids=["source", "reader"])
-def test_an_unfinished_reader_is_refused(tmp_path: Path, program: str) -> None:
-    start(program, tmp_path, 10, 60, 2, code=75)
-    start(program, tmp_path, 10, 60, 22, code=75)
+def test_an_unfinished_reader_is_refused(tmp_path: Path) -> None:
+    start(SOURCE_FIRST, tmp_path, 10, 60, 2, code=75)
+    start(SOURCE_FIRST, tmp_path, 10, 60, 22, code=75)
     for _ in range(2):
-        assert "have read last of" in start(program, tmp_path, 20, 60, -1, code=64).stderr
-    assert "image 1200;" in start(program, tmp_path, 20, 60, -1, "new").stdout
+        assert "have read last of" in start(SOURCE_FIRST, tmp_path, 20, 60, -1, code=64).stderr
+    assert "image 1200;" in start(SOURCE_FIRST, tmp_path, 20, 60, -1, "new").stdout
 
 
-@pytest.mark.parametrize("program", [SOURCE_FIRST, READER_FIRST], ids=["source", "reader"])
-def test_a_finished_reader_goes_on_only_with_more_steps(tmp_path: Path, program: str) -> None:
-    start(program, tmp_path, 10, 30, -1)
-    assert "have read last of" in start(program, tmp_path, 20, 30, -1, code=64).stderr
-    start(program, tmp_path, 20, 60, 32, code=75)
+def test_a_finished_reader_goes_on_only_with_more_steps(tmp_path: Path) -> None:
+    start(SOURCE_FIRST, tmp_path, 10, 30, -1)
+    assert "have read last of" in start(SOURCE_FIRST, tmp_path, 20, 30, -1, code=64).stderr
+    start(SOURCE_FIRST, tmp_path, 20, 60, 32, code=75)
     for _ in range(2):
-        assert "image 900;" in start(program, tmp_path, 20, 60, -1).stdout
-
-
-def test_a_reader_that_has_met_two_versions_in_one_start_follows_them(tmp_path: Path) -> None:
-    start(WINDOWS, tmp_path, "last", 90, 32, code=75)
-    assert "image 1800;" in start(WINDOWS, tmp_path, "last", 90, -1).stdout
-
-
-def test_one_that_has_not_needs_a_name_for_each(tmp_path: Path) -> None:
-    for name in "last", "last{}":
-        (tmp_path / name).mkdir()
-        start(WINDOWS, tmp_path / name, name, 90, 2, code=75)
-    assert "a name of its own" in start(WINDOWS, tmp_path / "last", "last", 90, -1, code=64).stderr
-    assert "image 1800;" in start(WINDOWS, tmp_path / "last{}", "last{}", 90, -1).stdout
+        assert "image 900;" in start(SOURCE_FIRST, tmp_path, 20, 60, -1).stdout
 
 
 def test_what_another_thread_reads_is_no_input(tmp_path: Path) -> None:
@@ -100,9 +60,6 @@ def test_what_another_thread_reads_is_no_input(tmp_path: Path) -> None:
         with source(int(words[0])) as recall:
             recall()
     with sbx.exit_on_error(), open_reader() as reader, ThreadPoolExecutor() as pool:
-        reader.begin(**count(v), last_step=int(words[1]))
-        pool.submit(read).result()
-        got[...] = 1
-        loop(reader)"""
+        solve(reader, lambda n: (pool.submit(read).result(), got.fill(1)))"""
     for steps in 10, 20:
         assert "image 30;" in start(program, tmp_path, steps, 30, -1).stdout

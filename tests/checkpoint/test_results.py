@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from tests.checkpoint.folders import fill_disks
+from tests.checkpoint.folders import DROPS, fill_disks
 from tests.support.mpirun import BUILD, PYTHON, Result, mpirun, needs_open_mpi
 
 sys.path.insert(0, str(BUILD / "python"))
@@ -28,7 +28,10 @@ PRELUDE = """if True:
                       checkpoint_fingerprint="count" + name)
         run.no_inputs()
         return run
-"""
+
+    def counting(w):
+        return lambda n: np.add(w, 1, out=w), lambda: float(np.sum(w * w))
+""" + DROPS
 
 
 def start(program: str, out: Path, *words: str, code: int = 0, machines: int = 2) -> Result:
@@ -42,14 +45,13 @@ def test_a_run_that_is_dropped_before_its_step_s_frame_does_not_save_that_step(
     run = open_run()
     run.protect_field("u", u, *where)
     frames = sbx.Series(run, "frames", u.dtype, *where)
-    for n in range(run.restore() + 1, 21):
-        u += 1
-        run.end_step()
+    def output(n):
         if n == 10 and words:
-            del frames, run
-            sys.exit()
+            raise Dropped
         frames.append(n, u)
-    run.finish()"""
+    with contextlib.suppress(Dropped):
+        run.solve(*counting(u), after_step=output)
+    del frames, run"""
     start(program, tmp_path, "drop")
     start(program, tmp_path)
     assert sbx.open(tmp_path)["frames"].steps == list(range(1, 21))
@@ -62,10 +64,13 @@ def test_a_checkpoint_has_no_result_of_a_step_that_changes_one_value(tmp_path: P
     run = open_run()
     run.protect_field("u", u, *where)
     frames = sbx.Series(run, "frames", u.dtype, *where)
-    for n in range(run.restore() + 1, 13):
-        u[0, 1, 1] += 1
+    def output(n):
         frames.append(n, u)
-        run.end_step()
+        if n == 12:
+            await_event(run, 10, ["checkpoint_saved"])
+            raise Dropped
+    with contextlib.suppress(Dropped):
+        run.solve(*counting(u[0, 1, 1:2]), after_step=output)
     del frames, run""", tmp_path)
     assert sbx.open(tmp_path)["frames"].steps == list(range(1, 11))
 
@@ -74,14 +79,18 @@ def test_results_are_refused_on_too_few_machines_with_checkpoints_off(tmp_path: 
     start("""
     with open_run(checkpoint_every_steps=0, checkpoint_every_s=0) as run:
         frames = sbx.Series(run, "frames", u.dtype, *where)
-        run.restore()
-        for store in (lambda: frames.append(0, u)), (lambda: run.keep("u", u, *where)):
-            try:
-                store()
-            except sbx.Error as error:
-                assert "needs 2 machines" in str(error)
-            else:
-                sys.exit(1)""", tmp_path, machines=1)
+        run.protect_field("u", u, *where)
+        refusals = []
+        def store_both(n):
+            for store in (lambda: frames.append(0, u)), (lambda: run.keep("u", u, *where)):
+                try:
+                    store()
+                except sbx.Error as error:
+                    refusals.append("needs 2 machines" in str(error))
+            raise Dropped
+        with contextlib.suppress(Dropped):
+            run.solve(*counting(u), before_steps=store_both)
+    assert refusals == [True, True]""", tmp_path, machines=1)
 
 
 def test_a_reader_on_one_machine_with_checkpoints_off_saves_nothing(tmp_path: Path) -> None:
@@ -92,11 +101,9 @@ def test_a_reader_on_one_machine_with_checkpoints_off_saves_nothing(tmp_path: Pa
     os.environ["SBX_FORCE_START"] = "1"
     with sbx.exit_on_error(), open_run(**reads) as run:
         frames = sbx.Series(run, "frames", u.dtype, *where, copies=None if reads else 2)
-        if run.restore() == 0:
-            frames.append(0, u)
-            run.end_step()
-        assert (frames.read(0) == 1).all()
-        run.finish()"""
+        run.no_test_steps()
+        run.solve(lambda n: None, after_step=lambda n: frames.append(0, u), last_step=1)
+        assert (frames.read(0) == 1).all()"""
     for machines in 2, 1:
         start(program, tmp_path, machines=machines)
 
@@ -108,10 +115,8 @@ def test_a_restart_gives_old_frames_only_the_copies_that_the_program_asks_for(
     where = (6, 8, 8), ((len(u) * comm.rank, 0, 0), u.shape)
     with sbx.exit_on_error(), open_run() as run:
         frames = sbx.Series(run, "frames", u.dtype, *where, copies=2 if words else None)
-        if run.restore() == 0:
-            frames.append(0, u)
-            run.end_step()
-        run.finish()"""
+        run.no_test_steps()
+        run.solve(lambda n: None, after_step=lambda n: frames.append(0, u), last_step=1)"""
     start(program, tmp_path)
     part = next(tmp_path.rglob("*.list")).stem
     start(program, tmp_path, "two", machines=3)
@@ -175,29 +180,6 @@ def test_a_finished_reader_is_refused_once_more_steps_have_replaced_its_array(
         assert "have read last of" in start(program, tmp_path, steps, code=64).stderr
 
 
-def test_a_reader_that_opens_its_inputs_as_it_goes_resumes_beside_unread_results(
-        tmp_path: Path) -> None:
-    program = """
-    got = np.zeros_like(u)
-
-    def count(name):
-        run, own = open_run(name, steps=2), np.zeros_like(u)
-        run.protect_field("u", own, *where)
-        run.solve(lambda n: np.add(own, 1, out=own), lambda: float(np.sum(own * own)))
-        run.keep("last", own, *where)
-        return run
-
-    with sbx.exit_on_error(), count("unread"), open_run("reader") as reader:
-        reader.protect_field("u", u, *where)
-        reader.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
-        with count("part") as part:
-            while reader.step():
-                part.recall("last", got, *where)
-        reader.finish()"""
-    for _ in range(2):
-        start(program, tmp_path)
-
-
 def test_a_forward_run_that_reads_a_model_is_not_replaced_unseen(tmp_path: Path) -> None:
     # A word is a shot. With a `-` its forward run is skipped, and with a `+` that is a new one.
     program = """
@@ -252,18 +234,15 @@ def test_a_reader_is_refused_if_another_run_has_taken_its_inputs_place(tmp_path:
     start(program, tmp_path, "old")
 
 
-def test_a_run_follows_one_that_is_taken_again_and_audited_but_finished_later(
-        tmp_path: Path) -> None:
+def test_a_run_follows_one_that_is_taken_again(tmp_path: Path) -> None:
     program = """
     u += np.random.default_rng(comm.rank).normal(size=u.shape)
     v = np.zeros_like(u)
     with sbx.exit_on_error(), open_run("first", compress=words[0]) as first:
         there = first.plan_alltoallv(u.dtype, comm, [32, 32], [0, 32], [32, 32], [0, 32])
         first.protect_field("u", u, *where)
-        first.begin(advance=lambda _: there.exchange(u.copy(), u),
+        first.solve(advance=lambda _: there.exchange(u.copy(), u),
                     energy=lambda: float(np.sum(u * u)))
-        while first.step() or not first.audit():
-            pass
         with open_run("second") as second:
             v += u
             second.protect_field("v", v, *where)
@@ -282,7 +261,7 @@ def test_frames_that_0_2_erased_are_not_missed_while_a_machine_is_away(tmp_path:
                env={"SBX_HOLDER_WAIT_S": "0.1"})
 
 
-# The words are the tolerance, the steps after which it is stopped, and what its first audit bears.
+# The words are the tolerance, the steps after which it is stopped, and what its first pass bears.
 STRINGS = """
     rows = sbx.Box((8 * comm.rank, 0, 0), (8, 16, 16))
     columns = sbx.Box((0, 8 * comm.rank, 0), (16, 8, 16))
@@ -309,21 +288,29 @@ STRINGS = """
         find_force()
         return float(np.sum(v**2 - (u - v) * force) / 2)
 
-    with sbx.exit_on_error(), run:
-        first = run.begin(step, energy)
-        comm.rank or (out / "first").write_text(str(first))
+    began = []
+
+    def before_steps(n):
+        began.append(n)
+        if len(began) > 1:
+            return
+        comm.rank or (out / "first").write_text(str(n))
         run.keep("model", np.ones_like(u), *where)
         if words[1] == "999":
             run.keep("added", np.ones_like(u), *where)
-        for bearable in float(words[2]), np.inf:
-            while run.step():
-                if run.steps_done() == first + int(words[1]):
-                    os.kill(os.getpid(), signal.SIGTERM)
-                if run.steps_done() == 1 and bearable == 0:
-                    run.keep("of the first pass", u, *where)
-            if run.audit(bearable):
-                break
-        run.finish()"""
+
+    def bearable():
+        return float(words[2]) if len(began) == 1 else np.inf
+
+    def after_step(n):
+        if n == began[0] + int(words[1]):
+            os.kill(os.getpid(), signal.SIGTERM)
+        if n == 1 and bearable() == 0:
+            run.keep("of the first pass", u, *where)
+
+    with sbx.exit_on_error(), run:
+        run.solve(step, energy, before_steps=before_steps, after_step=after_step,
+                  bearable=bearable)"""
 
 
 def test_what_each_start_keeps_before_its_steps_outlasts_a_second_pass(tmp_path: Path) -> None:
@@ -342,161 +329,29 @@ def test_a_start_with_a_mistyped_tolerance_that_is_stopped_loses_nothing(tmp_pat
     assert int((tmp_path / "first").read_text()) > 200
 
 
-def test_runs_in_turn_outlive_two_machines_and_fall_back_together(tmp_path: Path) -> None:
-    program = """
-    v = np.zeros_like(u)
-    with sbx.exit_on_error():
-        a, b = (open_run(name, steps=40, compress="lossless") for name in "ab")
-        for run, w in (a, u), (b, v):
-            run.protect_field("w", w, *where)
-            first = run.begin(lambda n, w=w: np.add(w, 1, out=w), lambda w=w: float(np.sum(w * w)))
-        assert first == int(words[0])
-        turns = sbx.Turns(a, b)
-        while turns.next() and a.step() & b.step() and (first > 0 or a.steps_done() < 25):
-            pass
-        assert (u == v).all()
-        del a, b, run"""
-    start(program, tmp_path, "0", machines=4)
-    copies = list(tmp_path.glob("b/store-*/checkpoints/*/*-step20-rank1.piece"))
-    assert len(copies) == 3
-    for copy in copies:
-        copy.unlink()
-    assert "takes both back" in start(program, tmp_path, "10", code=70, machines=4).stderr
-    start(program, tmp_path, "10", machines=4)
-
-
-def test_a_finish_in_a_finally_saves_no_half_step(tmp_path: Path) -> None:
+def test_an_exception_in_after_step_saves_no_half_step(tmp_path: Path) -> None:
     program = """
     image = np.zeros(1)
     with sbx.exit_on_error(), open_run() as run:
         run.protect_field("u", u, *where)
         run.protect_bytes("image", image.tobytes, lambda b: np.copyto(image, np.frombuffer(b)))
-        first = run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
-        assert words[0] != "end" or first == 18
-        try:
-            while run.step():
-                if (words[0], run.steps_done()) == ("raise", 15):
-                    raise OSError
-                image += u[0, 0, 0]
-                if (words[0], run.steps_done()) == ("exit", 17):
-                    sys.exit()
-                if (words[0], run.steps_done()) == ("close", 18):
-                    raise GeneratorExit
-                if (words[0], run.steps_done()) == ("leave", 18):
-                    run.end_here("for_now")
-                    sys.exit()
-        except GeneratorExit:
-            run.finish()
-            sys.exit()
-        finally:
-            run.finish()
-        assert image == 210"""
-    assert "an exception has left the loop" in start(program, tmp_path, "raise", code=70).stderr
-    for way in "exit", "close":
-        assert "Call end_here" in start(program, tmp_path, way, code=64).stderr
-    start(program, tmp_path, "leave")
-    start(program, tmp_path, "end")
-
-
-def test_a_generator_that_is_dropped_saves_no_half_body(tmp_path: Path) -> None:
-    program = """
-    image, refusals = np.zeros(1), []
-    sys.unraisablehook = lambda unraisable: refusals.append(str(unraisable.exc_value))
-
-    def steps(run):
-        try:
-            while run.step():
-                yield run.steps_done()
-        finally:
-            run.finish()
-
-    for last in 15, None:
-        u[:] = image[:] = 0
-        with open_run() as run:
-            run.protect_field("u", u, *where)
-            run.protect_bytes("image", image.tobytes, lambda b: np.copyto(image, np.frombuffer(b)))
-            run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
-            for n in steps(run):
-                if n == last:
-                    break
-                image += u[0, 0, 0]
-    assert image == 210 and len(refusals) == 1 and "Call end_here" in refusals[0], refusals"""
-    start(program, tmp_path)
-
-
-def test_a_generator_saves_its_last_step_unless_an_error_has_left_the_loop(tmp_path: Path) -> None:
-    program = """
-    import contextlib
-    sys.unraisablehook = lambda _: None
-
-    def steps(run):
-        try:
-            while run.step():
-                yield run.steps_done()
-        finally:
-            run.finish()
-
-    def first_step(name, loop):
-        with contextlib.suppress(BaseException), open_run(name) as run:
-            run.protect_field("u", u, *where)
-            u[:] = 0
-            first = run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
-            exec(loop, globals() | {"run": run})
-        return first
-
-    bare = "for n in steps(run):\\n if n < 15: continue\\n "
-    closed = "with contextlib.closing(steps(run)) as all:\\n for n in all:\\n  if n == 15: "
-    for number, (loop, saved) in enumerate([
-            (bare + "raise OSError", 10), (bare + "{}[n]", 10), (bare + "sys.exit(1)", 10),
-            (bare + "try: 1 / 0\\n finally: pass", 10), (closed + "raise OSError", 10),
-            (bare + "break", 15), (bare + "sys.exit(0)", 15), (bare + "next(iter(()))", 15),
-            (bare + "leave = sys.exit; leave(0)", 15),
-            (bare + "try: sys.exit()\\n finally: pass", 15), (closed + "break", 15),
-            (bare + "try: 1 / 0\\n except Exception as error: kept = error\\n break", 15)]):
-        first_step(str(number), loop)
-        assert (first_step(str(number), "") == 15) == (saved == 15), loop"""
-    start(program, tmp_path)
-
-
-@pytest.mark.parametrize("term", ["before", "after"])
-def test_a_kill_loses_nothing_of_a_younger_run_that_has_finished(tmp_path: Path, term: str) -> None:
-    """A finish before the turn's term is refused, and the mended program goes on."""
-    program = """
-    v, image = np.zeros_like(u), np.zeros(1)
-    with sbx.exit_on_error():
-        a, b = open_run("a", steps=30), open_run("b", steps=15)
-        a.protect_bytes("image", image.tobytes, lambda s: np.copyto(image, np.frombuffer(s)))
-        frames = sbx.Series(b, "frames", v.dtype, *where)
-        for run, w in (a, u), (b, v):
-            run.protect_field("w", w, *where)
-            first = run.begin(lambda n, w=w: np.add(w, 1, out=w), lambda w=w: float(np.sum(w * w)))
-        assert first == int(words[1])
-
-        def end_younger():
-            if words[0] == "before":
-                b.end_here()
-            b.finish()
-            b.keep("total", sum(frames.read(n) for n in range(1, 16)), *where)
-            frames.erase()
-            if first < 15:
-                comm.Abort(9)
-
-        turns = sbx.Turns(a, b)
-        while turns.next() and b.steps_done() < 15 and a.step() & b.step():
-            frames.append(b.steps_done(), v)
-            if (words[0], b.steps_done()) == ("after", 15):
-                end_younger()
-            image += u[0, 0, 0]
-        if words[0] == "before" and first < 15:
-            end_younger()
-        b.finish()
-        b.recall("total", v, *where)
-        assert image == 120 and np.allclose(v, 120, rtol=1e-2)
-        del a, b, run, frames"""
-    if term == "after":
-        assert "Call end_here" in start(program, tmp_path, term, "0", code=64).stderr
-    start(program, tmp_path, "before", "10" if term == "after" else "0", code=9)
-    start(program, tmp_path, "before", "15")
+        def before_steps(n):
+            assert n == int(words[1])
+        def after_step(n):
+            if (words[0], n) == ("raise", 15):
+                await_event(run, 10, ["checkpoint_saved"])
+                raise Dropped
+            if (words[0], n) == ("exit", 17):
+                sys.exit()
+            image[0] += u[0, 0, 0]
+            if (words[0], n) == ("leave", 18):
+                run.end_here("for_now")
+        with contextlib.suppress(Dropped):
+            run.solve(*counting(u), before_steps=before_steps, after_step=after_step)
+        assert words[0] != "end" or image == 210"""
+    for way, first in ("raise", "0"), ("exit", "10"), ("leave", "10"):
+        start(program, tmp_path, way, first)
+    start(program, tmp_path, "end", "18")
 
 
 def test_a_run_is_taken_again_if_its_input_s_last_save_had_failed(
@@ -506,10 +361,7 @@ def test_a_run_is_taken_again_if_its_input_s_last_save_had_failed(
         with open_run("a", steps=1) as a:
             v = np.zeros_like(u)
             a.protect_field("v", v, *where)
-            if a.restore() == 0:
-                v += 1
-                a.end_step()
-            a.finish()
+            a.solve(*counting(v))
         if comm.rank == 0 and os.path.exists(words[0]):
             os.remove(words[0])
         comm.Barrier()
@@ -534,12 +386,12 @@ def test_a_loop_whose_last_state_is_not_finite_fails(
     with sbx.exit_on_error(), open_run() if words[0] == "yes" else sbx.Run(comm, steps=20) as run:
         run.protect_field("u", u, *where)
         run.protect_image("image", image, *where)
-        for n in range(run.restore(), 20):
-            u += 1
-            if n == 19 and comm.rank == 1:
-                globals()[words[1]].flat[0] = np.inf
-            run.end_step()
-        run.finish()"""
+        def spoil(array, n):
+            if (array, n, comm.rank) == (words[1], 20, 1):
+                globals()[array].flat[0] = np.inf
+        run.no_test_steps()
+        run.solve(lambda n: (np.add(u, 1, out=u), spoil("u", n + 1)),
+                  after_step=lambda n: spoil("image", n))"""
     assert "NaN or Inf" in start(program, tmp_path, saves, array, code=70).stderr
 
 
@@ -550,14 +402,15 @@ def test_the_steps_wait_for_an_overdue_save(tmp_path: Path) -> None:
     os.environ["SBX_SAVE_DEADLINE_S"] = "4"
     with open_run() as run:
         run.protect_field("u", u, *where)
-        for n in range(run.restore(), 11):
-            u += 1
-            if n == 9:
+        def after_step(n):
+            global began
+            if n == 10:
                 began = time.monotonic()
-            time.sleep(1.01 * (n == 10))
-            run.end_step()
-        events = "".join(log.read_text() for log in out.glob("store-*/events.jsonl"))
-        assert "checkpoint_saved" in events or time.monotonic() > began + 1.33""", tmp_path)
+            time.sleep(1.01 * (n == 11))
+            if n == 12:
+                events = "".join(log.read_text() for log in out.glob("store-*/events.jsonl"))
+                assert "checkpoint_saved" in events or time.monotonic() > began + 1.33
+        run.solve(*counting(u), after_step=after_step)""", tmp_path)
 
 
 def test_traces_that_take_several_messages_arrive_whole(tmp_path: Path) -> None:
@@ -565,10 +418,7 @@ def test_traces_that_take_several_messages_arrive_whole(tmp_path: Path) -> None:
     gains = 0.1 + np.arange(12_000 * comm.rank)
     with sbx.Run(comm, steps=200, progress=False) as run:
         run.protect_field("u", u, *where)
-        run.record(sbx.Traces(range(len(gains)), lambda: gains * u[0, 0, 0]))
-        for _ in range(run.restore(), 200):
-            u += 1
-            run.end_step()
+        run.solve(*counting(u), sbx.Traces(range(len(gains)), lambda: gains * u[0, 0, 0]))
         table = run.traces()
     assert comm.rank or np.array_equal(table, np.outer(range(1, 201), 0.1 + np.arange(12_000)))
     """, tmp_path)
@@ -588,61 +438,6 @@ def test_an_array_that_is_kept_after_the_end_outlives_two_disks(tmp_path: Path) 
     start(program, tmp_path, "recall", machines=4)
 
 
-@pytest.mark.parametrize("frames, first", [("none", "3"), ("groups", "2"), ("after the shot", "2")])
-def test_a_stop_in_an_inner_run_keeps_the_outer_steps(
-        tmp_path: Path, frames: str, first: str) -> None:
-    """Inner runs on groups of ranks cost one repeated outer step."""
-    program = """
-    def shoot(n):
-        v = np.zeros_like(u)
-        if (n, first) == (3, 0):
-            os.kill(os.getpid(), signal.SIGTERM)
-        ranks = MPI.COMM_SELF if words[0] == "groups" else comm
-        folder = out / f"shot{n}-{comm.rank - ranks.rank}"
-        with sbx.Run(ranks, steps=40, checkpoint_folder=folder, checkpoint_copies=1) as shot:
-            shot.protect_field("v", v, (ranks.size, 8, 8), ((ranks.rank, 0, 0), v.shape))
-            shot.solve(lambda n: np.add(v, 1, out=v), lambda: float(np.sum(v * v)))
-        return v / 20
-
-    with sbx.exit_on_error(), open_run("model", steps=4, checkpoint_archive=out / "kept") as run:
-        run.protect_field("u", u, *where)
-        series = sbx.Series(run, "frames", u.dtype, *where) if "after" in words[0] else None
-        first = run.restore()
-        assert first == int(words[1])
-        for n in range(first + 1, 5):
-            u += shoot(n - 1) if series is None else 2
-            run.end_step()
-            if series is not None:
-                series.append(n, shoot(n))
-        run.finish()
-        assert (u == 8).all() and (series is None or series.steps == [1, 2, 3, 4])"""
-    start(program, tmp_path, frames, "0", code=75)
-    for store in tmp_path.glob("model/store-*"):
-        shutil.rmtree(store)
-    start(program, tmp_path, frames, first)
-
-
-def test_a_stop_in_an_inner_run_loses_no_array_that_was_kept_after_end_step(tmp_path: Path) -> None:
-    program = """
-    with sbx.exit_on_error(), open_run("model", steps=2) as run:
-        run.protect_field("u", u, *where)
-        for n in range(run.restore(), 2):
-            if words and n == 1:
-                os.kill(os.getpid(), signal.SIGTERM)
-            with open_run(f"shot{n}") as shot:
-                v = np.zeros_like(u)
-                shot.protect_field("v", v, *where)
-                shot.solve(lambda n: np.add(v, 1, out=v), lambda: float(np.sum(v * v)))
-            u += v
-            run.end_step()
-            run.keep(f"model{n}", u, *where)
-        run.finish()
-        run.recall("model0", u, *where)
-        assert (u == 20).all()"""
-    start(program, tmp_path, "stop", code=75)
-    start(program, tmp_path)
-
-
 def test_a_halt_tells_the_launcher_whose_disk_has_failed(tmp_path: Path) -> None:
     start("""
     import shutil
@@ -651,13 +446,12 @@ def test_a_halt_tells_the_launcher_whose_disk_has_failed(tmp_path: Path) -> None
     os.environ["SBX_PULSE"] = str(pulses)
     with sbx.exit_on_error(), open_run(steps=10**6, checkpoint_every_steps=1) as run:
         run.protect_field("u", u, *where)
-        run.restore()
-        if comm.rank == 1:
-            shutil.move(out / "store-m1", out / "dead")
-            (out / "store-m1").touch()
-        while True:
-            u += 1
-            run.end_step()""", tmp_path, code=70)
+        def fail_disk(n):
+            if comm.rank == 1:
+                shutil.move(out / "store-m1", out / "dead")
+                (out / "store-m1").touch()
+        run.no_test_steps()
+        run.solve(lambda n: np.add(u, 1, out=u), before_steps=fail_disk)""", tmp_path, code=70)
     blamed = [page.parent.name for page in tmp_path.glob("pulses*/*")
               if b"failing disk" in page.read_bytes()]
     assert blamed == ["pulses1"]
@@ -724,47 +518,12 @@ def test_a_run_with_a_new_initial_state_stores_its_first_frame_again(tmp_path: P
                 run.protect_field("u", u, *where)
                 frames = sbx.Series(run, "frames", u.dtype, *where)
                 u[...] = int(words[0]) * (name == "b")
-                if run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u))) == 0:
-                    frames.append(0, u)
-                while run.step():
-                    pass
-                run.finish()
+                run.solve(*counting(u), before_steps=lambda n: n or frames.append(0, u))
                 assert name == "a" or (frames.read(0) == int(words[0])).all()"""
     start(program, tmp_path, "1")
     for piece in tmp_path.glob("a/store-*/checkpoints/*/*-step20-rank1.piece"):
         piece.unlink()
     start(program, tmp_path, "2")
-
-
-def test_runs_in_turn_that_go_back_keep_what_this_start_kept_first(tmp_path: Path) -> None:
-    program = """
-    def counting(field):
-        return lambda n: np.add(field, 1, out=field), lambda: float(np.sum(field * field))
-
-    with sbx.exit_on_error():
-        with open_run("a") as run:
-            run.protect_field("u", u, *where)
-            run.solve(*counting(u))
-        u[...] = int(words[0])
-        v, initial = u.copy(), u.copy()
-        with open_run("b") as elder, open_run("c") as younger:
-            for run, field in (elder, u), (younger, v):
-                run.protect_field("u", field, *where)
-                run.begin(*counting(field))
-            elder.keep("initial", initial, *where)
-            turns = sbx.Turns(elder, younger)
-            for _ in range(2):
-                while turns.next() and all([elder.step(), younger.step()]):
-                    pass
-                if all([elder.audit(), younger.audit()]):
-                    break
-            elder.finish()
-            younger.finish()"""
-    start(program, tmp_path, "1")
-    for piece in tmp_path.glob("a/store-*/checkpoints/*/*-step20-rank1.piece"):
-        piece.unlink()
-    assert "starts over" in start(program, tmp_path, "2").stderr
-    assert np.all(np.asarray(sbx.open(tmp_path / "b")["initial"]) == 2)
 
 
 def test_bytes_that_the_store_lacks_are_refused(tmp_path: Path) -> None:

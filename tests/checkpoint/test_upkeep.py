@@ -12,16 +12,14 @@ ARCHIVE = "checkpoint_archive=archive"
 
 def test_a_run_goes_on_after_its_empty_folders_are_cleared_out(tmp_path: Path) -> None:
     program = """
-    with sbx.exit_on_error(), open_run("out", 5, compress="lossless") as run:
-        run.protect_field("u", u, *where)
-        run.restore()
+    def clear_out(n):
         comm.Barrier()
         if comm.rank == 0:
             os.system("find . -mindepth 1 -type d -empty -delete")
         comm.Barrier()
-        u += 1
-        run.end_step()
-        run.finish()"""
+    with sbx.exit_on_error(), open_run("out", 5, compress="lossless") as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u), last_step=1, before_steps=clear_out)"""
     assert "FAILED" not in start(program, tmp_path).stderr
     assert list(tmp_path.glob("out/.sbx/checkpoints/*/mark"))
     sbx("verify", tmp_path)

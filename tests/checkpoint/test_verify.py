@@ -163,8 +163,8 @@ def test_a_moved_folder_that_is_stopped_as_it_opens_keeps_its_archive(site: Path
     start(COUNTER, site, "old", 5, -1, *options)
     shutil.copytree("old", "new")
     shutil.rmtree("old")
-    stopped = COUNTER.replace("run.begin", "os.kill(os.getpid(), signal.SIGUSR1); run.begin")
-    start(stopped.replace("run.finish()", "run.finish(); run.heed_stop()"), site, "new", 5, -1,
+    stopped = COUNTER.replace("solve_until", "os.kill(os.getpid(), signal.SIGUSR1); solve_until")
+    start(stopped.replace("del frames", "run.heed_stop(); del frames"), site, "new", 5, -1,
           *options, code=75)
     start(COUNTER, site, "new", 9, -1, *options)
     assert exported(site, "tape", stores="tape").max() == 9

@@ -12,7 +12,7 @@ with sbx.exit_on_error(), sbx.Run(MPI.COMM_WORLD, steps=1, checkpoint_folder=sys
                                   checkpoint_copies=1, wall_time_limit_s=5) as run:
     u = numpy.ones((1, 1, 1))
     run.protect_field("u", u, (1, 1, 1), ((0, 0, 0), (1, 1, 1)))
-    run.restore()
+    run.solve(lambda n: None, lambda: float(u.sum()))
 """
 
 
@@ -20,7 +20,7 @@ def test_a_set_up_that_uses_the_time_stops_the_run(tmp_path: Path) -> None:
     mpirun([PYTHON, "-c", PROGRAM, tmp_path], machines=[1], code=75)
 
 
-def test_a_loop_on_end_step_allows_for_the_step_that_its_commit_waits(tmp_path: Path) -> None:
+def test_a_run_begins_no_step_that_would_pass_the_limit(tmp_path: Path) -> None:
     """There is time for 7.5 steps. On a busy host the run only stops after fewer."""
     mpirun([PYTHON, "-c", """
 import os, sys, time, numpy, sbx
@@ -32,9 +32,11 @@ with sbx.exit_on_error(), sbx.Run(MPI.COMM_WORLD, steps=99, checkpoint_folder=sy
                                   checkpoint_copies=1, wall_time_limit_s=limit) as run:
     u = numpy.ones((1, 1, 1))
     run.protect_field("u", u, (1, 1, 1), ((0, 0, 0), (1, 1, 1)))
-    for n in range(run.restore(), 99):
+    def step(n):
         assert n < 7
-        u += 1
+        u[...] += 1
         time.sleep(0.5)
-        run.end_step()
+    run.no_inputs()
+    run.no_test_steps()
+    run.solve(step)
 """, tmp_path], machines=[1], code=75)

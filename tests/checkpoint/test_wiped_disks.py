@@ -13,6 +13,9 @@ from tests.support.mpirun import needs_open_mpi
 pytestmark = needs_open_mpi
 # Each word is a shot. A `last` one is stopped, and a `dropped` one left at step 10.
 SHOTS = """
+    def output(n):
+        if shot == "last":
+            os.kill(os.getpid(), signal.SIGUSR1)
     with sbx.exit_on_error():
         for shot in words:
             if shot == "mend":
@@ -22,12 +25,8 @@ SHOTS = """
             run = open_run(shot, 10 ** 6 if shot == "last" else 20, checkpoint_every_steps=10,
                            compress="lossless", checkpoint_archive="archives/" + shot)
             run.protect_field("u", u, *where)
-            run.begin(**count(u))
-            while run.step() and (shot, run.steps_done()) != ("dropped", 15):
-                if shot == "last":
-                    os.kill(os.getpid(), signal.SIGUSR1)
-            if shot != "dropped":
-                run.finish()
+            solve_until(run, 15 if shot == "dropped" else -1, has_archive=True, **count(u),
+                        after_step=output)
             del run"""
 
 
@@ -215,20 +214,22 @@ def test_a_stop_mends_a_finished_shots_archive(tmp_path: Path, fault: str) -> No
 
 def test_a_stop_reads_every_old_file_of_its_archive(tmp_path: Path) -> None:
     program = """
+    events, is_spoilt = Path("stores/0/events.jsonl"), False
+    def output(n):
+        global is_spoilt
+        if n == 1:
+            for number in range(100):
+                run.keep(f"image{number}", u, *where)
+            run.save_next()
+        if comm.rank == 0 and not is_spoilt and "checkpoint_archived" in events.read_text():
+            for piece in Path("archive").rglob("*-rank0.piece"):
+                piece.write_bytes(piece.read_bytes()[::-1])
+            is_spoilt = True
+            os.kill(os.getpid(), signal.SIGUSR1)
     with sbx.exit_on_error(), open_run("out", 10 ** 6, checkpoint_archive="archive",
                                        compress="lossless") as run:
         run.protect_field("u", u, *where)
-        run.begin(**count(u))
-        for number in range(100):
-            run.keep(f"image{number}", u, *where)
-        run.save_next()
-        events, is_spoilt = Path("stores/0/events.jsonl"), False
-        while run.step():
-            if comm.rank == 0 and not is_spoilt and "checkpoint_archived" in events.read_text():
-                for piece in Path("archive").rglob("*-rank0.piece"):
-                    piece.write_bytes(piece.read_bytes()[::-1])
-                is_spoilt = True
-                os.kill(os.getpid(), signal.SIGUSR1)"""
+        run.solve(**count(u), after_step=output)"""
     start(program, tmp_path, code=75)
     sbx("verify", tmp_path / "archive")
 
@@ -241,43 +242,16 @@ def test_a_second_pass_needs_the_earlier_shots_archived(tmp_path: Path) -> None:
     with sbx.exit_on_error(), open_run("out", 20, checkpoint_archive="archives/out",
                                        checkpoint_every_steps=10, compress=words[0]) as run:
         run.protect_field("u", u, *where, norm="energy", weights=np.ones(1))
-        run.begin(**count(u) | dict(advance=lambda a: np.add(u, a[0] * shape, out=u)))
-        while run.step() and (words[0], run.steps_done()) != ("always", 15):
-            pass
-        if words[0] == "off":
-            run.finish()"""
+        # This load cannot empty the log, so a second pass is left to the next start.
+        log = bytearray()
+        run.protect_bytes("log", lambda: bytes(log), log.extend)
+        solve_until(run, 15 if words[0] == "always" else -1, has_archive=True,
+                    **count(u) | dict(advance=lambda a: np.add(u, a[0] * shape, out=u)),
+                    after_step=log.append)"""
     leave_unarchived(tmp_path)
     start(program, tmp_path, "always")
     said = start(program, tmp_path, "off", code=70).stderr
     assert "must be taken again" in said and "blocked is not archived" in said
-
-
-def test_a_leader_is_not_archived_ahead_of_its_partner(tmp_path: Path) -> None:
-    program = """
-    def open_one(name):
-        return open_run(name, checkpoint_archive=name + "_archive", checkpoint_every_steps=10)
-    with sbx.exit_on_error(), open_one("leader") as leader, open_one("partner") as partner:
-        leader.protect_field("u", u, *where)
-        partner.protect_field("u", v, *where)
-        if words[0] == "stop":
-            os.kill(os.getpid(), signal.SIGUSR1)
-        leader.begin(**count(u))
-        partner.begin(**count(v))
-        turns = sbx.Turns(leader, partner)
-        while turns.next() and leader.steps_done() != int(words[0]):
-            leader.step()
-            partner.step()"""
-    start(program, tmp_path, 15)
-    (tmp_path / "partner_archive").rename(tmp_path / "away")
-    (tmp_path / "partner_archive").touch()
-    start(program, tmp_path, 25)
-    start(program, tmp_path, "stop", code=70)
-    assert exported(tmp_path, "leader_archive", stores="leader_archive").max() == 10
-    (tmp_path / "partner_archive").unlink()
-    (tmp_path / "away").rename(tmp_path / "partner_archive")
-    start(program, tmp_path, "stop", code=75)
-    for archive in "leader_archive", "partner_archive":
-        assert exported(tmp_path, archive, stores=archive).max() == 20
 
 
 def test_a_repair_finds_a_full_disk_though_the_run_has_an_archive(

@@ -121,8 +121,7 @@ def test_an_archive_that_freezes_between_saves_lets_mpirun_end(
     with sbx.exit_on_error(), open_run("out", 20, checkpoint_archive=words[0] + "/archive",
                                        compress="lossless") as run:
         run.protect_field("u", u, *where)
-        run.begin(**count(u))
-        while run.step():
-            if run.steps_done() == 10 and comm.rank == 0:
+        def freeze(n):
+            if n == 10 and comm.rank == 0:
                 assert os.system(f"fsfreeze --freeze {words[0]} && sleep 0.1") == 0
-        run.finish()""", tmp_path, disk)
+        run.solve(**count(u), after_step=freeze)""", tmp_path, disk)

@@ -22,12 +22,10 @@ PROGRAM = """if True:
         run.protect_field("u", u, *where)
         run.no_inputs()
         frames = sbx.Series(run, "frames", u.dtype, *where)
-        first = run.begin(sources=lambda n: [1.0], advance=lambda s: np.add(u, s[0], out=u),
-                          energy=lambda: float(np.sum(u * u)), last_step=last)
-        while run.step():
-            frames.append(run.steps_done(), u)
-        run.finish()
-        assert first == last - 10 and (u == last).all() and (frames.read(3) == 3).all()"""
+        run.solve(sources=lambda n: [1.0], advance=lambda s: np.add(u, s[0], out=u),
+                  energy=lambda: float(np.sum(u * u)), last_step=last,
+                  before_steps=(began := []).append, after_step=lambda n: frames.append(n, u))
+        assert began == [last - 10] and (u == last).all() and (frames.read(3) == 3).all()"""
 
 
 def run_job(root: Path, ranks: int, *words: str) -> None:

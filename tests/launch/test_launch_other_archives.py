@@ -70,15 +70,17 @@ SECOND_PASS = """
             checkpoint_every_steps=10, compress="always" if is_first else "off") as run:
         run.protect_field("u", u, *where, norm="energy", weights=np.ones(1))
         run.no_inputs()
-        run.begin(**count(u) | dict(advance=lambda a: np.add(u, a[0] * shape, out=u)))
-        while rank == 1 and words[0] == "spoils" and not Path("shared1").is_file():
-            if Path("shared1").exists():
-                os.rename("shared1", f"gone{len(os.listdir())}")
-            Path("shared1").touch()
-        while run.step() and (rank, is_first, run.steps_done()) != (0, True, 15):
-            pass
-        if rank == 1 or not is_first:
-            run.finish()"""
+        # This load cannot empty the log, so a second pass is left to the next start.
+        log = bytearray()
+        run.protect_bytes("log", lambda: bytes(log), log.extend)
+        def spoil(n):
+            while rank == 1 and words[0] == "spoils" and not Path("shared1").is_file():
+                if Path("shared1").exists():
+                    os.rename("shared1", f"gone{len(os.listdir())}")
+                Path("shared1").touch()
+        solve_until(run, 15 if rank == 0 and is_first else -1, has_archive=True,
+                    **count(u) | dict(advance=lambda a: np.add(u, a[0] * shape, out=u)),
+                    before_steps=spoil, after_step=log.append)"""
 
 
 def test_a_stop_needs_the_run_of_another_thread_archived(tmp_path: Path) -> None:

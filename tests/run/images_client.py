@@ -47,7 +47,7 @@ def take_shot(run: sbx.Run, shot: int) -> None:
             add_term(0)
 
     def before_steps(steps_done: int) -> None:
-        image[...] += (steps_done == 0 and "first_term" in words) * weights
+        image[...] += (steps_done == 0 and "first_term" in words) * weights + ("early" in words)
 
     run.protect_field("u", u, GRID, box, "energy", weights=np.ones(1, u.dtype))
     if "no_image" not in words:
@@ -55,29 +55,17 @@ def take_shot(run: sbx.Run, shot: int) -> None:
     if "nan" in words:
         run.allow_nan("image")
     run.input("weights", weights)
-    if "own_loop" in words:
-        for step in range(run.restore(), STEPS):
-            advance(np.array([shot]))
-            add_term(step + 1)
-            run.end_step()
-        return run.finish()
-    run.begin(sources=lambda step: [shot], advance=advance, energy=lambda: float(np.sum(u * u)),
-              before_steps=before_steps)
-    image[...] += "early" in words
-    while run.step():
-        add_term(run.steps_done())
-    while "audit" in words and not run.audit():
-        while run.step():
-            add_term(run.steps_done())
-    image[...] *= 1 + ("scale" in words)
-    run.finish()
+    if "no_test_steps" in words:
+        run.no_test_steps()
+    run.solve(sources=lambda step: [shot], advance=advance, energy=lambda: float(np.sum(u * u)),
+              before_steps=before_steps, after_step=add_term)
 
 
 with sbx.exit_on_error():
     for strength in shots:
         with sbx.Run(comm, steps=STEPS, compress="always" if "lossy" in words else "lossless",
                      checkpoint_folder=f"{folder}/{strength}", checkpoint_copies=1,
-                     checkpoint_fingerprint=str(strength) if "own_loop" in words else "",
+                     checkpoint_fingerprint=str(strength) if "no_test_steps" in words else "",
                      checkpoint_every_steps=12, progress=False) as opened:
             take_shot(opened, strength)
 due = (unit * sum(shots) * STEPS * (STEPS + 1) / 2 + len(shots) * ("first_term" in words)) * weights

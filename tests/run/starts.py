@@ -3,11 +3,14 @@ from pathlib import Path
 
 from tests.checkpoint import folders
 
-# A start that raises `Killed` drops its run, and saves nothing more.
+# A start that raises `Killed` drops its run, and saves nothing more. `kill_after` first lets it
+# save a step.
 PRELUDE = """
-    import contextlib
     class Killed(Exception):
         pass
+    def kill_after(run, step, earlier=set()):
+        await_event(run, step, ["checkpoint_saved"], earlier)
+        raise Killed
     def refusal(start, *arguments):
         try:
             start(*arguments)

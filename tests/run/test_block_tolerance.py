@@ -60,15 +60,6 @@ def test_a_new_folder_without_it_does_not_adopt_such_steps(tmp_path: Path) -> No
     assert result["error"] < 1e-13 and result["verdict"] == "exact"
 
 
-def test_a_loop_on_end_step_is_refused() -> None:
-    program = """if True:
-        import sbx
-        from mpi4py import MPI
-        with sbx.exit_on_error(), sbx.Run(MPI.COMM_WORLD, steps=1, block_tolerance=1e-3) as run:
-            run.end_step()"""
-    assert "loop of tasks" in mpirun([PYTHON, "-c", program], [1], 64).stderr
-
-
 @pytest.mark.parametrize("length, bound", [(128, 1e-4), (1024, 1e-2)])
 def test_small_blocks_shrink_and_noise_is_no_hidden_source(tmp_path: Path, length: int,
                                                            bound: float) -> None:

@@ -168,11 +168,11 @@ SHOTS = """
             run.protect_field("u", u, (12, 2, 2), ((planes[0], 0, 0), u.shape))
             run.protect_bytes("total", total.tobytes, per_rank="sum",
                               load=lambda saved: np.copyto(total, np.frombuffer(saved, int)))
-            run.begin(**count(u), after_step=add)
-            while run.steps_done() < steps and run.step():
-                pass
-            run.end_here("for_now") if steps < 10 else run.step()
-            run.finish()
+            def output(n):
+                add(n)
+                if n == steps < 10:
+                    run.end_here("for_now")
+            run.solve(**count(u), after_step=output, last_step=10 if steps else 0)
     total = comm.allreduce(total[0])
     if comm.rank == 0:
         print(total / 66)"""

@@ -31,13 +31,8 @@ STACK = SHOTS + """
         LOOP
         comm.rank or print(image.flat[0], run.statistics().steps_given_up)"""
 LOOPS = {"solve": "run.solve(**count(v), after_step=add)",
-         "end_step": """first = run.restore()
-        run.calibrate(lambda n: np.add(v, 1, out=v), count(v)["energy"], last_step=int(words[0]))
-        for n in range(first, int(words[0])):
-            v += 1
-            add(n)
-            run.end_step()
-        run.finish()"""}
+         "no_test_steps": """run.no_test_steps()
+        run.solve(lambda n: np.add(v, 1, out=v), after_step=add)"""}
 
 
 @pytest.mark.parametrize("loop", LOOPS)
@@ -62,44 +57,6 @@ def test_runs_that_one_start_extends_window_by_window_go_on(tmp_path: Path) -> N
     assert (image == sum(range(steps + 1))).all()"""
     start(program, tmp_path, 1, 2)
     start(program, tmp_path, 3, 4)
-
-
-def test_a_run_that_is_begun_early_is_held_to_those_before_its_first_step(tmp_path: Path) -> None:
-    program = SHOTS + """
-    with sbx.exit_on_error(), open_run("stack", 2) as stack:
-        stack.protect_field("v", v, *where)
-        stack.protect_image("image", image, *where)
-        stack.begin(**count(v))
-        solve_shots()
-        while stack.step():
-            add(0)
-        stack.finish()"""
-    for _ in range(2):
-        start(program, tmp_path, "", 1)
-    assert "begin it after that one's end" in start(program, tmp_path, "", 2, code=64).stderr
-
-
-@pytest.mark.parametrize("window", [
-    "short.solve(**count(v), after_step=lambda n: (long.step(), add(n)))",
-    """for n in range(short.restore(), 2):
-                    turns.next(), long.step(), add(n), short.end_step()
-                short.end_here(), short.finish()"""], ids=list(LOOPS))
-def test_a_leader_starts_over_for_its_windows_images(window: str, tmp_path: Path) -> None:
-    program = SHOTS + f"""
-    solve_shots()
-    with sbx.exit_on_error(), open_run("long", 4) as long:
-        long.protect_field("u", u, *where)
-        for k in range(max(long.begin(**count(u)) - 1, 0) // 2, 2):
-            with open_run(f"window{{k}}", 2, checkpoint_fingerprint=str(k)) as short:
-                v[...] = image[...] = 0
-                short.protect_field("v", v, *where)
-                short.protect_image("image", image, *where)
-                turns = sbx.Turns(long, short)
-                {window}
-            comm.rank or print(image.flat[0])
-        long.finish()"""
-    assert start(program, tmp_path, "", 1).stdout.split() == ["2.0"] * 2
-    assert start(program, tmp_path, "", 3).stdout.split() == ["6.0"] * 2
 
 
 @pytest.mark.parametrize("loop", LOOPS)

@@ -32,15 +32,15 @@ PROGRAM = """if True:
             if habit == "logs":
                 run.protect_bytes("log", lambda: b"".join(log), log.append, is_note=True)
             run.no_inputs()
-            run.begin(sources=lambda n: [shot], advance=lambda a: np.add(u, a[0], out=u),
-                      energy=lambda: float(np.sum(u * u)),
-                      before_steps=clear if habit == "clears" else None)
-            if habit == "resets" and run.steps_done() == 0:
-                stack[...] = 0
-            while run.steps_done() < last and run.step():
-                stack += shot
-            run.end_here("for_now")
-            run.finish()
+
+            def add(n):
+                stack[0] += shot
+                if n == last:
+                    run.end_here("for_now")
+
+            run.solve(sources=lambda n: [shot], advance=lambda a: np.add(u, a[0], out=u),
+                      energy=lambda: float(np.sum(u * u)), after_step=add,
+                      before_steps=clear if habit in ("clears", "resets") else None)
         stack *= 2 if habit == "doubles" else 1
     if comm.rank == 0:
         print(int(stack[0]))"""
@@ -97,14 +97,16 @@ def test_the_shots_before_an_unfinished_one_must_be_opened(habit: str, tmp_path:
     assert survey(tmp_path, "1 10", habit) == "110"
 
 
-def test_a_loop_on_end_step_is_not_asked_for_a_note_before_its_restore(tmp_path: Path) -> None:
+def test_a_run_with_no_test_steps_is_not_asked_for_a_note_before_its_restore(
+        tmp_path: Path) -> None:
     program = """if True:
         import sys, sbx
         from mpi4py import MPI
         with sbx.Run(MPI.COMM_WORLD, steps=1, checkpoint_folder=sys.argv[1]) as run:
             run.protect_bytes("late", lambda: late, print, is_note=True)
-            late = bytes(1 + run.restore())
-            run.end_step()"""
+            run.no_inputs()
+            run.no_test_steps()
+            run.solve(lambda n: None, before_steps=lambda n: globals().update(late=bytes(1 + n)))"""
     mpirun([PYTHON, "-c", program, tmp_path], [1, 1])
 
 
@@ -183,35 +185,32 @@ def images(out: Path, shots: str, *habits: str, code: int = 0) -> str:
                                   else image.tobytes,
                                   lambda saved: np.copyto(image, np.frombuffer(saved[-400:])))
                 solver = lambda n: np.add(u, shot, out=u), lambda: float(np.sum(u * u))
-                if "own" not in habits:
+                if "untested" not in habits:
                     run.no_inputs()
                     run.solve(*solver, before_steps=lambda n: None,
                               after_step=lambda n: np.add(image, shot * pattern, out=image))
                     continue
-                done = run.restore()
-                image *= done > 0 or "resets" not in habits
-                run.calibrate(*solver, last_step=10)
-                for n in range(done, 10):
-                    solver[0](n)
+                run.no_inputs()
+                run.no_test_steps()
+                def reset(n):
+                    image[...] *= n > 0
+                def add(n):
                     image[...] = pattern if "constant" in habits else image + shot * pattern
-                    run.end_step()
-                run.finish()
+                run.solve(*solver, before_steps=reset if "resets" in habits else None,
+                          after_step=add)
         if comm.rank == 0:
             print(round(image[0] / pattern[0]))"""
     result = mpirun([PYTHON, "-c", program, out, shots, *habits], [1, 1], code)
     return result.stderr if code else result.stdout.strip()
 
 
-@pytest.mark.parametrize("habit", ["header", "own"])
-def test_a_stack_is_known_beside_a_header_and_in_a_loop_on_end_step(habit: str,
-                                                                    tmp_path: Path) -> None:
+@pytest.mark.parametrize("habit", ["header", "untested"])
+def test_a_stack_is_known_beside_a_header_and_with_no_test_steps(
+        habit: str, tmp_path: Path) -> None:
     images(tmp_path, "4 5", habit)
     assert images(tmp_path, "4 5 6", habit) == "150"
     assert "other bytes in image" in images(tmp_path, "4 6", habit, code=64)
-    if habit == "own":
-        assert images(tmp_path, "3 4 5 6", habit) == "180"
-    else:
-        assert "other bytes in image" in images(tmp_path, "3 4 5 6", habit, code=64)
+    assert "other bytes in image" in images(tmp_path, "3 4 5 6", habit, code=64)
 
 
 @pytest.fixture
@@ -220,28 +219,27 @@ def independent_shots(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @pytest.mark.usefixtures("independent_shots")
-@pytest.mark.parametrize("habits", ["header fresh", "own resets"])
+@pytest.mark.parametrize("habits", ["header fresh", "untested resets"])
 def test_a_shots_own_image_is_not_taken_for_such_a_stack(habits: str, tmp_path: Path) -> None:
     images(tmp_path, "4 5 6", *habits.split())
     assert images(tmp_path, "4 3 6 5" if "resets" in habits else "3 4 6 5", *habits.split()) == "50"
 
 
 @pytest.mark.usefixtures("independent_shots")
-def test_a_shot_in_front_of_a_loop_on_end_step_needs_the_image_cleared_before_the_restore(
-        tmp_path: Path) -> None:
-    images(tmp_path, "4 5 6", "own", "resets")
-    assert "other bytes in image" in images(tmp_path, "3 4 6 5", "own", "resets", code=64)
-    assert images(tmp_path, "3 4 6 5", "own", "fresh") == "50"
+def test_a_shot_in_front_needs_the_image_cleared_before_the_restore(tmp_path: Path) -> None:
+    images(tmp_path, "4 5 6", "untested", "resets")
+    assert "other bytes in image" in images(tmp_path, "3 4 6 5", "untested", "resets", code=64)
+    assert images(tmp_path, "3 4 6 5", "untested", "fresh") == "50"
 
 
-def test_a_loop_on_end_step_is_opened_alone_if_no_shot_changes_its_bytes(tmp_path: Path) -> None:
-    images(tmp_path, "4 5", "own", "constant")
-    assert images(tmp_path, "5", "own", "constant") == "1"
+def test_a_shot_is_opened_alone_if_no_shot_changes_its_bytes(tmp_path: Path) -> None:
+    images(tmp_path, "4 5", "untested", "constant")
+    assert images(tmp_path, "5", "untested", "constant") == "1"
 
 
 def test_nor_do_such_bytes_lack_a_shot_that_is_put_in_front(tmp_path: Path) -> None:
-    images(tmp_path, "5", "own", "constant")
-    assert images(tmp_path, "4 5 6", "own", "constant") == "1"
+    images(tmp_path, "5", "untested", "constant")
+    assert images(tmp_path, "4 5 6", "untested", "constant") == "1"
 
 
 @pytest.mark.usefixtures("independent_shots")

@@ -14,7 +14,7 @@ def start(out: Path, words: str, ranks: int = 2, code: int = 0) -> str:
     return result.stderr if code else result.stdout
 
 
-@pytest.mark.parametrize("words", ["", "own_loop", "complex", "nan"])
+@pytest.mark.parametrize("words", ["", "no_test_steps", "complex", "nan"])
 def test_a_stack_resumes_on_other_ranks_and_boxes(words: str, tmp_path: Path) -> None:
     start(tmp_path, words + " stop", 3, code=75)
     assert "right" in start(tmp_path, words + " columns")
@@ -26,12 +26,10 @@ def test_it_costs_no_test_step(tmp_path: Path) -> None:
     assert calls[0] == calls[1]
 
 
-@pytest.mark.parametrize("words", ["audit", "first_term", "audit first_term"])
+@pytest.mark.parametrize("words", ["", "first_term"])
 def test_a_second_pass_begins_with_the_earlier_shots_stack(words: str, tmp_path: Path) -> None:
     start(tmp_path, words + " lossy stop", code=75)
     assert "wrong" in start(tmp_path, words + " lossy"), "the restart has rounded the field"
-    if "audit" not in words:
-        assert "taken again" in start(tmp_path, words, code=75)
     assert "right" in start(tmp_path, words + " columns", 3)
 
 
@@ -42,8 +40,7 @@ def test_a_dropped_shot_is_found_on_other_ranks(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("mistake, cure", [
-    ("in_step", "Add to it after the step"), ("scale", "after finish"),
-    ("overlap", "share memory")])
+    ("in_step", "Add to it after the step"), ("overlap", "share memory")])
 def test_a_mistake_is_refused(mistake: str, cure: str, tmp_path: Path) -> None:
     assert cure in start(tmp_path, mistake, code=64)
 

@@ -18,10 +18,9 @@ PROGRAM = """if True:
         run.protect_bytes("stack", stack.tobytes,
                           lambda saved: np.copyto(stack, combine(stack, np.frombuffer(saved))),
                           per_rank=per_rank)
-        run.begin(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)))
-        while run.step():
-            stack += 1 if "equal" in how else 1 + comm.rank
-        run.finish()
+        term = 1 if "equal" in how else 1 + comm.rank
+        run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)),
+                  after_step=lambda n: np.add(stack, term, out=stack))
     total = comm.allreduce(stack[0], MPI.MAX if how == "largest" else MPI.SUM)
     if comm.rank == 0:
         print(int(total))"""

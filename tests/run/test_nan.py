@@ -27,18 +27,16 @@ PROGRAM = """if True:
     with sbx.exit_on_error(), sbx.Run(comm, steps=100, checkpoint_folder=out) as run:
         run.protect_field("u", u, *where)
         run.protect_image("image", image, *where)
-        run.record(sbx.Traces([comm.rank], lambda: [term("traces", u[0, 0, 0])]))
+        traces = sbx.Traces([comm.rank], lambda: [term("traces", u[0, 0, 0])])
         frames = sbx.Series(run, "frames", u.dtype, *where)
         movie = sbx.Stream(run, "movie")
         if "declared" in words:
             run.allow_nan(words[-1])
-        for n in range(run.restore() + 1, 21):
-            u += term("u", n)
-            output(n)
-            run.end_step()
-        if "unfinished" not in words:
-            run.finish()
-            run.keep("kept", u * term("kept", 20), *where)
+        run.no_inputs()
+        run.no_test_steps()
+        run.solve(lambda n: np.add(u, term("u", n + 1), out=u), traces=traces, after_step=output,
+                  last_step=20)
+        run.keep("kept", u * term("kept", 20), *where)
 """
 
 
@@ -53,12 +51,11 @@ def test_a_result_may_hold_nan_only_as_a_declared_marker(name: str, tmp_path: Pa
     start(tmp_path / "marked", "declared", name)
 
 
-@pytest.mark.parametrize("name", ["u", "image", "traces"])
-def test_a_loop_that_ends_with_nan_fails_with_no_finish(name: str, tmp_path: Path) -> None:
-    assert f"{name} held NaN" in start(tmp_path, "unfinished", name, code=70)
+def test_a_state_that_ends_with_nan_fails(tmp_path: Path) -> None:
+    assert "NaN or Inf" in start(tmp_path, "u", code=70)
 
 
-def test_a_counted_loop_that_ends_with_nan_fails_with_no_finish() -> None:
+def test_a_run_that_ends_early_with_nan_fails() -> None:
     program = """if True:
     import numpy as np, sbx
     from mpi4py import MPI
@@ -67,12 +64,13 @@ def test_a_counted_loop_that_ends_with_nan_fails_with_no_finish() -> None:
     with sbx.exit_on_error(), sbx.Run(MPI.COMM_WORLD, steps=100) as run:
         run.protect_field("u", u, *where)
         run.protect_image("image", image, *where)
-        run.begin(advance=lambda _: np.negative(u, out=u), energy=lambda: float(np.sum(u * u)))
-        for _ in range(20):
-            run.step()
-            image += np.nan
-        run.end_here()"""
-    assert "image held NaN" in mpirun([PYTHON, "-c", program], [1], 70).stderr
+        def output(n):
+            image[...] += np.nan
+            if n == 20:
+                run.end_here()
+        run.solve(advance=lambda _: np.negative(u, out=u), energy=lambda: float(np.sum(u * u)),
+                  after_step=output)"""
+    assert 'allow_nan("image")' in mpirun([PYTHON, "-c", program], [1], 70).stderr
 
 
 def test_a_movie_in_another_byte_order_is_read_too(tmp_path: Path) -> None:
@@ -91,19 +89,15 @@ def test_so_is_one_whose_bytes_the_program_has_swapped(last: str, tmp_path: Path
         where = u.shape, ((0, 0, 0), u.shape)
         run.protect_field("u", u, *where)
         movie = sbx.Stream(run, "movie")
-        run.restore()
-        for frame in u.astype("f4"), u.copy():
-            frame[-1, -1, -1] = float(sys.argv[2])
-            assert np.isnan(frame.byteswap()).any()
-            movie.append_field(1, frame.byteswap(), *where)
-        run.end_step()
-        run.finish()"""
+        def output(n):
+            for frame in u.astype("f4"), u.copy():
+                frame[-1, -1, -1] = float(sys.argv[2])
+                assert np.isnan(frame.byteswap()).any()
+                movie.append_field(n, frame.byteswap(), *where)
+        run.no_inputs()
+        run.solve(lambda n: None, lambda: float(np.sum(u * u)), after_step=output)"""
     mpirun([PYTHON, "-c", program, tmp_path, last], [1], 0 if last == "1" else 70)
 
 
 def test_a_marker_is_declared_for_one_result_alone(tmp_path: Path) -> None:
     assert 'allow_nan("image")' in start(tmp_path, "declared", "image", "frames", code=70)
-
-
-def test_a_sound_loop_needs_no_finish(tmp_path: Path) -> None:
-    assert "NaN" not in start(tmp_path, "unfinished")

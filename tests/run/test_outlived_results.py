@@ -2,7 +2,6 @@
 import shutil
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 from tests.checkpoint import folders
@@ -26,111 +25,6 @@ TELL = """
 def told(program: str, root: Path, words: str) -> str:
     root.mkdir(exist_ok=True)
     return folders.start(SWAP + program + TELL, root, *words.split()).stdout
-
-
-@pytest.mark.parametrize("exact", ["compress='off'", "compress='always',block_bound=0",
-                                   "compress='always',block_tolerance=1e-9"])
-def test_an_outer_run_starts_over_for_its_inner_runs_loss(exact: str, tmp_path: Path) -> None:
-    inversion = """
-    options = eval(f"dict({words[0]})")
-    with sbx.exit_on_error(), open_run("outer", 2, **options) as outer:
-        outer.protect_field("u", u, *where)
-        outer.protect_image("image", image, *where)
-        def solve_inner(n):
-            with open_run(f"inner{n}", **options) as inner:
-                inner.solve(**swapping(inner, v))
-            image[...] += v
-        outer.solve(**count(u), after_step=solve_inner)"""
-    right, lossy, again = (
-        np.frombuffer(bytes.fromhex(told(inversion, tmp_path / job, options)))
-        for job, options in [("right", exact), ("job", "compress='always'"), ("job", exact)])
-    assert np.abs(lossy - right).max() > 1e-5
-    assert np.abs(again - right).max() <= 1e-6 * ("block_tolerance" in exact)
-
-
-def test_so_does_an_exact_one_that_meets_an_inner_run_which_is_too_lossy(tmp_path: Path) -> None:
-    inversion = """
-    with sbx.exit_on_error(), open_run("outer", 2, compress="off") as outer:
-        outer.protect_field("u", u, *where)
-        outer.protect_image("image", image, *where)
-        def solve_inner(n):
-            with open_run(f"inner{n}", compress=words[0]) as inner:
-                inner.solve(**swapping(inner, v))
-            if n == 2 and words[0] == "always":
-                sys.exit()
-            image[...] += v
-        outer.solve(**count(u), after_step=solve_inner)"""
-    told(inversion, tmp_path / "job", "always")
-    assert told(inversion, tmp_path / "job", "off") == told(inversion, tmp_path / "right", "off")
-
-
-def test_so_does_a_leader_for_a_window_that_it_skips(tmp_path: Path) -> None:
-    windows = """
-    with sbx.exit_on_error(), open_run("long", 101, compress=words[0]) as long:
-        long.protect_field("u", u, *where)
-        long.protect_image("image", image, *where)
-        for window in range(max(long.begin(**count(u)) - 1, 0) // 100, 2):
-            with open_run(f"window{window}", 100 - 99 * window, compress=words[0]) as short:
-                turns = sbx.Turns(long, short)
-                short.solve(**swapping(short, v),
-                            after_step=lambda n: (long.step(), np.add(image, v, out=image)))
-        long.finish()"""
-    right = told(windows, tmp_path / "right", "off")
-    assert told(windows, tmp_path / "job", "always") != right
-    folders.start(SWAP + windows + TELL, tmp_path / "job", "off", code=75)
-    assert told(windows, tmp_path / "job", "off") == right
-
-
-# The inner runs' source magnifies the outer one's noise. Takes the step after which it leaves.
-MISFITS = SWAP + """
-    with sbx.exit_on_error(), open_run("outer", compress="always", tolerance=1e-3) as outer:
-        solver = swapping(outer, u)
-        observed = u.copy()
-        def body(n):
-            if n in (39, 79):
-                outer.save_next()
-            if n not in (40, 80):
-                return
-            w = observed - u if "edit" in words else u - observed
-            v[...] = 0
-            with open_run(f"inner{n}") as inner:
-                inner.protect_field("v", v, *where)
-                inner.solve(**count(v) | dict(advance=lambda s: np.add(v, s[0] * w, out=v)))
-            assert w.any() and np.allclose(v, 100 * w, rtol=1e-12, atol=0)
-            if n == int(words[0]):
-                sys.exit()
-        outer.solve(**solver, after_step=body)"""
-
-
-def test_the_first_inner_run_is_taken_again_once_for_new_noise(tmp_path: Path) -> None:
-    folders.start(MISFITS, tmp_path, 40)
-    assert "starts over" in folders.start(MISFITS, tmp_path, 40).stderr
-    assert "starts over" not in folders.start(MISFITS, tmp_path, 0).stderr
-
-
-def test_a_later_inner_run_meets_the_same_field_so_an_edit_shows(tmp_path: Path) -> None:
-    folders.start(MISFITS, tmp_path, 80)
-    assert "another problem" in folders.start(MISFITS, tmp_path, 0, "edit", code=64).stderr
-    assert "starts over" not in folders.start(MISFITS, tmp_path, 0).stderr
-
-
-def test_with_an_inner_run_in_every_step_an_edit_is_told_from_noise(tmp_path: Path) -> None:
-    program = SWAP + """
-    model = np.full(u.shape, float(words[0]))
-    with sbx.exit_on_error(), open_run("outer", compress="always") as outer:
-        def body(n):
-            with open_run(f"inner{n}", 1) as inner:
-                v[...] = 0
-                inner.protect_field("v", v, *where)
-                inner.input("model", model)
-                inner.input("field", u)
-                inner.solve(**count(v) | dict(advance=lambda s: np.add(v, s[0] * model * u, out=v)))
-            if n == 6:
-                sys.exit()
-        outer.solve(**swapping(outer, u), after_step=body)"""
-    folders.start(program, tmp_path, 1)
-    assert "model" in folders.start(program, tmp_path, 2, code=64).stderr
-    assert "starts over" in folders.start(program, tmp_path, 1).stderr
 
 
 # Takes the route, the forward runs' compress, and the seed of each shot.
@@ -186,8 +80,8 @@ def test_a_later_shot_keeps_its_results(kind: str, tmp_path: Path) -> None:
     assert told(STAGES, tmp_path, f"{kind} off 3 2") == image
 
 
-# A loop on end_step sums the shots' fields from memory. Takes the step at which it leaves, and the
-# shots' seeds.
+# A run with no test steps sums the shots' fields from memory. Takes the step at which it leaves,
+# and the shots' seeds.
 STACK = """
     del os.environ["SBX_STORE"]
     fields = np.zeros(u.shape)
@@ -198,14 +92,13 @@ STACK = """
     with sbx.exit_on_error(), open_run("stack", 4, checkpoint_fingerprint="stack") as run:
         run.protect_field("v", v, *where)
         run.protect_image("image", image, *where)
-        for n in range(run.restore(), 4):
-            if n == int(words[0]):
+        def add(n):
+            if n - 1 == int(words[0]):
                 sys.exit()
-            v += 1
-            image += fields
+            image[...] += fields
             run.save_next()
-            run.end_step()
-        run.finish()
+        run.no_test_steps()
+        run.solve(lambda n: np.add(v, 1, out=v), after_step=add)
     assert len(words) == 1 or np.allclose(image, 4 * fields)"""
 
 
@@ -262,30 +155,13 @@ def given_up(program: str, root: Path, *words: object, machines: int = 2) -> int
     return int(folders.start(program + LAST_STAGE, root, *words, machines=machines).stdout)
 
 
-def test_a_run_with_no_saves_and_no_solver_is_known_by_its_state(tmp_path: Path) -> None:
+def test_a_run_with_no_saves_and_no_test_steps_is_known_by_its_state(tmp_path: Path) -> None:
     program = """
     with sbx.exit_on_error(), open_run("first", 1, checkpoint_every_s=0) as run:
         run.protect_field("u", u, *where)
-        run.restore()
-        u += int(words[0])
-        run.end_step()
-        run.finish()"""
+        run.no_test_steps()
+        run.solve(lambda n: np.add(u, int(words[0]), out=u))"""
     assert [given_up(program, tmp_path, source) for source in (1, 1, 2)] == [0, 0, 2]
-
-
-def test_an_outer_run_stands_for_its_inner_runs(tmp_path: Path) -> None:
-    program = """
-    for name in words:
-        with sbx.exit_on_error(), open_run(name, 1) as outer:
-            u[...] = v[...] = ord(name)
-            outer.protect_field("u", u, *where)
-            def solve_inner(n):
-                with open_run(f"{name}{n}", 1) as inner:
-                    inner.protect_field("v", v, *where)
-                    inner.solve(**count(v))
-            outer.solve(**count(u), after_step=solve_inner)"""
-    steps = [given_up(program, tmp_path, *names) for names in ("a", "a", "ba", "ba")]
-    assert steps == [0, 0, 2, 2]
 
 
 def test_independent_teams_may_deal_their_shots_anew_on_other_ranks(tmp_path: Path) -> None:
@@ -347,18 +223,3 @@ def test_a_new_folder_repeats_what_an_older_release_has_finished(tmp_path: Path)
                     *stores)
     assert "an older sbx has finished it" in result.stderr
     assert result.stdout.split() == ["4", "10"]
-
-
-def test_lossy_traces_are_no_result_without_an_audit(tmp_path: Path) -> None:
-    program = SWAP + """
-    with sbx.exit_on_error(), open_run(words[0], compress="always") as run:
-        traces = sbx.Traces([comm.rank], lambda: [u[0, 0, 0]])
-        run.begin(**swapping(run, u), traces=traces)
-        while True:
-            while run.step():
-                pass
-            run.traces()
-            if words[0] == "none" or run.audit():
-                break"""
-    assert "neither audited" in folders.start(program, tmp_path, "none", code=64).stderr
-    folders.start(program, tmp_path, "audit")

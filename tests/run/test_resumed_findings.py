@@ -17,12 +17,9 @@ PROGRAM = """
             calls.append(None)
             there.exchange(u, lines)
             back.exchange(np.roll(lines, 1, 0), u)
-        run.begin(**{"advance" if form == "advance" else "step": step},
-                  energy=lambda: float(np.sum(u * u)))
-        while run.step() or not run.audit(np.inf):
-            if run.steps_done() == int(last):
-                os.kill(os.getpid(), signal.SIGUSR1)
-        run.finish()
+        run.solve(**{"advance" if form == "advance" else "step": step},
+                  energy=lambda: float(np.sum(u * u)),
+                  after_step=lambda n: n == int(last) and os.kill(os.getpid(), signal.SIGUSR1))
         assert (run.statistics().error_estimate > 0) == (compress == "always")
         if comm.rank == 0:
             print(len(calls))

@@ -13,21 +13,16 @@ SHOTS = """if True:
     comm, (out, *words) = MPI.COMM_WORLD, sys.argv[1:]
     rows = 6 // comm.size
 
-    def begin(name, strength, stack, u=None):
+    def solve(name, strength, stack, u=None, before_steps=None):
         u = np.zeros((rows, 1, 4)) if u is None else u
         run = sbx.Run(comm, steps=10, progress=False, checkpoint_folder=f"{out}/{name}")
         run.protect_field("u", u, (6, 1, 4), ((comm.rank * rows, 0, 0), u.shape))
         run.protect_bytes("stack", stack.tobytes,
                           lambda saved: np.copyto(stack, np.frombuffer(saved)), per_rank="share")
-        run.begin(sources=lambda n: [strength], advance=lambda a: np.add(u, a[0], out=u),
-                  energy=lambda: float(np.sum(u * u)),
-                  after_step=lambda n: np.add(stack, strength * (1 + comm.rank), out=stack))
-        return run
-
-    def end(run):
-        while run.step():
-            pass
-        run.finish()
+        with run:
+            run.solve(sources=lambda n: [strength], advance=lambda a: np.add(u, a[0], out=u),
+                      energy=lambda: float(np.sum(u * u)), before_steps=before_steps,
+                      after_step=lambda n: np.add(stack, strength * (1 + comm.rank), out=stack))
 
     def on_a_thread(work):
         with ThreadPoolExecutor(1) as worker:
@@ -45,7 +40,7 @@ def test_a_stack_is_handed_from_thread_to_thread(tmp_path: Path) -> None:
     stack = np.zeros(1)
     with sbx.exit_on_error():
         for shot in words:
-            on_a_thread(lambda: end(begin(shot, int(shot), stack)))
+            on_a_thread(lambda: solve(shot, int(shot), stack))
     if comm.rank == 0:
         print(int(stack[0]))"""
     assert start(program, tmp_path, "1", "10", "100") == "1110"
@@ -58,7 +53,7 @@ def test_threads_side_by_side_each_hand_on_their_own(tmp_path: Path) -> None:
     stacks, workers = np.zeros((2, 1)), [ThreadPoolExecutor(1), ThreadPoolExecutor(1)]
     with sbx.exit_on_error():
         for shot in map(int, words):
-            workers[shot % 2].submit(lambda: end(begin(shot, shot, stacks[shot % 2]))).result()
+            workers[shot % 2].submit(lambda: solve(shot, shot, stacks[shot % 2])).result()
     if comm.rank == 0:
         print(stacks.sum())"""
     assert start(program, tmp_path, "1", "2", "3", "4") == "100.0"
@@ -71,16 +66,16 @@ def test_runs_that_overlap_share_neither_folder_nor_memory(shared: str, refusal:
                                                            tmp_path: Path) -> None:
     program = """
     u, stacks = np.zeros((rows, 1, 4)), np.zeros((2, 1))
-    first = begin("a", 1, stacks[0], u)
-    try:
-        on_a_thread(lambda: end(begin("a" if "folder" in words else "b", 2, stacks[1],
-                                      u if "memory" in words and comm.rank == 1 else None)))
-    except sbx.Error as error:
-        assert error.exit == sbx.Exit.BAD_INPUT
-        print(error)
-    end(first)
+    def overlap(n):
+        try:
+            on_a_thread(lambda: solve("a" if "folder" in words else "b", 2, stacks[1],
+                                      u if "memory" in words and comm.rank == 1 else None))
+        except sbx.Error as error:
+            assert error.exit == sbx.Exit.BAD_INPUT
+            print(error)
+    solve("a", 1, stacks[0], u, overlap)
     assert stacks[0] == 10 * (1 + comm.rank)
     u[...] = stacks[...] = 0
-    on_a_thread(lambda: end(begin("a", 1, stacks[0], u)))"""
+    on_a_thread(lambda: solve("a", 1, stacks[0], u))"""
     told = start(program, tmp_path, shared)
     assert told.count(refusal) == 2 if refusal else not told

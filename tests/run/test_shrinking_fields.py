@@ -20,18 +20,15 @@ PROGRAM = """
         run.protect_field("u", u, *where)
         run.protect_field("v", v, *where)
         run.protect_field("total", total, *where, norm, 0.01)
-        run.begin(advance=lambda _: advance(u, v, total),
-                  energy=lambda: float(np.sum(v * v / 0.1 + u * u + u * v)))
-        while run.step() or not run.audit(np.inf):
-            if run.steps_done() == int(last):
-                os.kill(os.getpid(), signal.SIGUSR1)
+        run.solve(advance=lambda _: advance(u, v, total),
+                  energy=lambda: float(np.sum(v * v / 0.1 + u * u + u * v)),
+                  after_step=lambda n: n == int(last) and os.kill(os.getpid(), signal.SIGUSR1))
         for _ in range(80):
             advance(*exact)
         assert (run.statistics().steps_given_up > 0) == (kind == "cancels")
         is_rounded = comm.allreduce((total != exact[2]).any(), MPI.LOR)
         assert kind == "mean" or is_rounded == (kind == "grows")
         assert np.linalg.norm(total - exact[2]) <= 0.01 * np.linalg.norm(exact[2])
-        run.finish()
         del run"""
 
 

@@ -8,25 +8,21 @@ from tests.support.mpirun import needs_open_mpi
 pytestmark = needs_open_mpi
 
 
-def test_a_loop_on_end_step_may_read_the_ghosts_of_its_body(tmp_path: Path) -> None:
+def test_a_step_may_read_the_ghosts_that_its_output_has_filled(tmp_path: Path) -> None:
     check("""
     def start(folder, wall, end):
         w = np.ones((len(u) + 2, 4, 4))
         def step(n): w[1:-1] += 0.1 * (w[:-2] + w[2:] - 3 * w[1:-1])
+        def fill(n): w[comm.rank - 1] = comm.sendrecv(w[3 * comm.rank - 2], 1 - comm.rank)
         with sbx.Run(comm, steps=60, checkpoint_folder=folder,
                      checkpoint_fingerprint=folder * (folder != "once")) as run:
             run.protect_field("w", w, *where, halo=(1, 0, 0))
-            first = run.restore()
-            if folder != "once" or first == 0: w[-comm.rank] = wall
-            run.calibrate(step, lambda: float(np.sum(w[1:-1]**2)), last_step=60)
-            for n in range(first, end):
-                step(n)
-                w[comm.rank - 1] = comm.sendrecv(w[3 * comm.rank - 2], 1 - comm.rank)
-                run.end_step()
-            run.finish()
+            w[-comm.rank] = wall
+            run.no_inputs()
+            run.solve(step, lambda: float(np.sum(w[1:-1]**2)), after_step=fill, last_step=end)
         return w
     start("once", 2, 45)
-    assert "another problem" in refusal(start, "once", 4, 60)
+    assert "cannot tell whether it is this problem's" in refusal(start, "once", 4, 60)
     for wall in 1, 2:
         start(f"parts{wall}", wall, 45)
         assert "another problem" in refusal(start, f"parts{wall}", 3, 60)
@@ -34,19 +30,14 @@ def test_a_loop_on_end_step_may_read_the_ghosts_of_its_body(tmp_path: Path) -> N
           tmp_path)
 
 
-def test_its_source_may_change_until_it_is_taken(tmp_path: Path) -> None:
+def test_a_source_may_change_until_it_is_taken(tmp_path: Path) -> None:
     check("""
     def start(folder, initial, end, loudness, onset=30, edit=1.0):
         u[...], v[...], v[1, 2, 3] = initial, 0.1, 0.1 * edit
         def step(n): u[...] += (n < 9) + loudness * (n >= onset) - v * np.tanh(u)
         with open_run(f"{folder}{initial}", 60) as run:
             run.protect_field("u", u, *where)
-            first = run.restore()
-            run.calibrate(step, lambda: float(np.sum(u * u)), last_step=60)
-            for n in range(first, end):
-                step(n)
-                run.end_step()
-            run.finish()
+            run.solve(step, lambda: float(np.sum(u * u)), last_step=end)
         return u.copy()
     for initial in 1, 0:
         start("parts", initial, 20, 1)
@@ -88,15 +79,13 @@ def test_a_kept_snapshot_follows_the_last_output(tmp_path: Path) -> None:
 
 def test_so_does_that_of_a_run_which_has_ended_early(tmp_path: Path) -> None:
     check("""
-    for every in 4, 5:
+    for every in 5, 4:
         u[...] = 0
         with open_run("run", 20, compress="lossless") as run:
             run.protect_field("u", u, *where)
             run.output_steps(every)
-            run.begin(**count(u), after_step=lambda n: run.keep("snapshot", u, *where))
-            while run.steps_done() < 6: run.step()
-            run.end_here()
-            run.finish()
+            run.solve(**count(u),
+                      after_step=lambda n: (run.keep("snapshot", u, *where), run.end_here()))
             run.recall("snapshot", v, *where)
             assert np.all(v == every)""", tmp_path)
 
@@ -108,16 +97,13 @@ def test_a_combined_peak_need_not_change_as_one_share_did(tmp_path: Path) -> Non
         run.protect_field("u", u, *where)
         run.protect_bytes("peak", peak.tobytes, lambda s: np.fmax(peak, np.frombuffer(s), out=peak),
                           clear=lambda: peak.fill(0), per_rank="share")
-        first = run.restore()
-        assert first == (0 if comm.size == 4 else 4)
-        for n in range(first, 9):
-            if n == 5 and first == 0: raise Killed
-            u += 1
-            peak[0] = max(peak[0], 99 if n == 0 and comm.rank < 3 else n)
-            if n in (3, 4): run.save_next()
-            run.end_step()
-        run.finish()
-        assert peak[0] == 99"""
+        def output(n):
+            if n == 6 and began == [0]: kill_after(run, 4)
+            peak[0] = max(peak[0], 99 if n == 1 and comm.rank < 3 else n)
+            if n == 4: run.save_next()
+        run.solve(**count(u), before_steps=(began := []).append, after_step=output)
+        assert peak[0] == 99
+    assert began == [0 if comm.size == 4 else 4]"""
     for machines in 4, 3:
         check(program, tmp_path, machines=machines)
 
@@ -130,15 +116,14 @@ def test_nor_must_other_ranks_draw_the_same_forcing(tmp_path: Path) -> None:
         run.protect_field("forcing", v, *where)
         run.protect_bytes("seed", seed.tobytes, lambda s: np.copyto(seed, np.frombuffer(s)),
                           per_rank="own")
-        first = run.restore()
-        assert first == (0 if comm.size == 2 else 4)
-        for n in range(first, 9):
-            if n == 5 and first == 0: raise Killed
+        def step(n):
+            if n == 5 and began == [0]: kill_after(run, 4)
             if n % 4 == 0: v[...] = seed[0] = 75 * seed[0] % 65537
-            u += v
-            if n in (3, 4): run.save_next()
-            run.end_step()
-        run.finish()"""
+            u[...] += v
+        run.no_test_steps()
+        run.solve(step, before_steps=(began := []).append,
+                  after_step=lambda n: n == 4 and run.save_next())
+    assert began == [0 if comm.size == 2 else 4]"""
     for machines in 2, 3:
         check(program, tmp_path, machines=machines)
 

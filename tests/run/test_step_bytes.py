@@ -100,7 +100,9 @@ def test_a_note_is_one_on_every_rank(tmp_path: Path) -> None:
     comm = MPI.COMM_WORLD
     with sbx.exit_on_error(), sbx.Run(comm, steps=1, checkpoint_folder=sys.argv[1]) as run:
         run.protect_bytes("log", bytes, print, is_note=comm.rank == 0)
-        run.restore()"""
+        run.no_inputs()
+        run.no_test_steps()
+        run.solve(lambda n: None)"""
     assert "is_note for the same" in mpirun([PYTHON, "-c", program, tmp_path], [1, 1], 64).stderr
 
 
@@ -115,11 +117,8 @@ def test_a_long_log_fits_any_box_as_a_note(is_note: bool, tmp_path: Path) -> Non
                                       checkpoint_fingerprint="shot") as run:
         run.protect_field("u", u, (2, 8, 8), (((comm.rank + int(shift)) % 2, 0, 0), u.shape))
         run.protect_bytes("log", lambda: bytes(log), log.extend, is_note=is_note == "True")
-        for n in range(run.restore(), 80):
-            u += 1
-            log += b"%d: %d," % (comm.rank, n)
-            run.end_step()
-        run.finish()
+        run.solve(lambda n: np.add(u, 1, out=u), lambda: float(np.sum(u * u)),
+                  after_step=lambda n: log.extend(b"%d: %d," % (comm.rank, n - 1)))
     assert log.count(b",") == 80"""
     mpirun([PYTHON, "-c", program, tmp_path, "0", str(is_note)], [1, 1])
     mpirun([PYTHON, "-c", program, tmp_path, "1", str(is_note)], [1, 1], 0 if is_note else 64)

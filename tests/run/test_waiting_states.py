@@ -9,7 +9,7 @@ SOLVER = """
     x, y, z = np.indices(where[1][1]) + np.reshape(where[1][0], (3, 1, 1, 1))
     u = np.float32(np.sin(np.pi / 4 * x) * np.cos(np.pi / 16 * y) * np.sin(np.pi / 32 * z))
     lines = np.zeros((8, 64, 256), np.float32)
-    def solve(run, before_call, after_step):
+    def solve(run, before_call, after_step, before_audit):
         run.protect_field("u", u, *where)
         run.no_inputs()
         there = run.plan_transpose(np.float32, where[1], ((0, 64 * comm.rank, 0), lines.shape))
@@ -20,9 +20,8 @@ SOLVER = """
             back.exchange(np.roll(lines, 1, 0), u)
             if n % 10 == 0:
                 u[...] += 0.01 * (np.roll(u, 1, 1) + np.roll(u, -1, 1) - 2 * u)
-        run.begin(step, lambda: float(np.sum(u * u, dtype=float)))
-        while run.step():
-            after_step()
+        run.solve(step, lambda: float(np.sum(u * u, dtype=float)), after_step=after_step,
+                  bearable=lambda: (before_audit(), np.inf)[1])
 """
 
 
@@ -36,12 +35,9 @@ def test_a_disk_loses_all_that_waits_on_it_between_the_real_steps(tmp_path: Path
             with contextlib.suppress(FileNotFoundError):
                 os.truncate(file, 8)
                 spoiled.add(file)
-    import contextlib
     with sbx.exit_on_error(), open_run("out", 80, compress="always") as run:
-        solve(run, spoil, lambda: lasting.append(parked()))
-        lasting.clear()
-        assert run.audit(np.inf) and run.statistics().error_estimate > 0
-        run.finish()
+        solve(run, spoil, lambda n: lasting.append(parked()), lasting.clear)
+        assert run.statistics().steps_given_up == 0 and run.statistics().error_estimate > 0
     assert comm.allreduce(len(spoiled)) > 0""", tmp_path)
 
 
@@ -55,8 +51,6 @@ def test_the_sums_of_a_solver_with_a_filter_take_under_two_states(tmp_path: Path
     def measure():
         used.append(mallinfo2().sizes[4] + mallinfo2().sizes[7])
     with sbx.exit_on_error(), open_run("out", 80, compress="always", memory_bytes=0) as run:
-        solve(run, lambda: None, measure)
-        measure()
-        assert run.audit(np.inf) and run.statistics().error_estimate > 0
-        run.finish()
+        solve(run, lambda: None, lambda n: measure(), measure)
+        assert run.statistics().steps_given_up == 0 and run.statistics().error_estimate > 0
     assert 0.25 < (used[-2] - used[-1]) / u.nbytes < 2, np.divide(used, u.nbytes)""", tmp_path)

@@ -30,15 +30,12 @@ set(sbx_long_tests
   launch.test_launch_runs=80
   launch.test_launch_supervise=80
   long_checks_test_3=45
-  mid_turn_test_3=35
   planted_old_roll_call=45
   pricing_test_3=55
   release.test_every_release=45
   release.test_manual_of_0_4=40
   run.test_handed_bytes=45
   stream.test_stream_restarts=50
-  turn_ends_test_3=40
-  turns_test_3=130
   wave.test_model_files=45
   wave.test_model_signs=80
   wave.test_wave_outputs=70

@@ -3,6 +3,7 @@
 
 #include "pond.hpp"
 #include "sbx/fft.hpp"
+#include "starts.hpp"
 
 namespace {
 int collectives = 0;
@@ -52,7 +53,7 @@ TEST(Collectives, OfAPlanAreFewOnceTheLinkIsTimed) {
   EXPECT_LE(collectives, 4);
 }
 
-// They are 144, and up to ten more if the link's timing is disturbed.
+// They are 160, and up to ten more if the link's timing is disturbed.
 TEST(Collectives, OfAResumeAreBounded) {
   const Folder folder;
   for (const std::int64_t done : {0, 1}) {
@@ -63,10 +64,9 @@ TEST(Collectives, OfAResumeAreBounded) {
     sbx::Run run(MPI_COMM_WORLD, options);
     const Fft<float> fft(run, {kGrid, {1, 1, 1}, slab(0)});
     run.protect(Field<float>{.name = "u", .values = u, .grid = kGrid, .box = slab(0)});
-    EXPECT_EQ(run.restore(), done);
-    EXPECT_LE(collectives, 157);
-    run.end_step();
-    run.finish();
+    Solver solver = untested(run);
+    solver.before_steps = [](std::int64_t) { EXPECT_LE(collectives, 170); };
+    EXPECT_EQ(solve_to(done + 1, run, solver), done);
   }
 }
 

@@ -11,6 +11,7 @@
 #include "membrane.hpp"
 #include "sbx/complex.hpp"
 #include "sbx/fft.hpp"
+#include "starts.hpp"
 
 namespace sbx::test {
 namespace {
@@ -58,11 +59,9 @@ struct Start {
 
   /// Takes one more step. Returns what rank 0 was told.
   std::string go_on(const std::function<void(Start&)>& step) {
-    steps_done = run.restore();
-    step(*this);
-    run.end_step();
-    testing::internal::CaptureStderr();
-    run.finish();
+    Solver solver = untested(run, [&](std::int64_t) { step(*this); });
+    solver.after_step = [](std::int64_t) { testing::internal::CaptureStderr(); };
+    steps_done = solve_to(0, run, solver);
     return testing::internal::GetCapturedStderr();
   }
 
@@ -90,7 +89,7 @@ void expect_warning(const std::string& said, bool is_due) {
 
 void expect_refusal(const Folder& folder, Form form = Form::box) {
   Start moved(folder, 1, form);
-  EXPECT_THAT([&] { moved.run.restore(); },
+  EXPECT_THAT([&] { restore_only(moved.run, untested(moved.run)); },
               ThrowsMessage<Error>(
                   AllOf(HasSubstr("psi has the size of a spectrum"), HasSubstr("set in_space"))));
 }

@@ -100,12 +100,12 @@ TEST(Stop, IsHeardInTheVerdictAndLosesNoStep) {
       for (double& v : pendulums.v) v *= 0.9999;
       if (has_ended && is_stopped) std::raise(SIGUSR1);
     };
-    EXPECT_EQ(pendulums.run.begin(pendulums.solver), is_stopped ? 0 : kSteps);
-    while (pendulums.run.step()) {
-    }
-    has_ended = true;
+    pendulums.solver.before_steps = [&](std::int64_t done) {
+      EXPECT_EQ(done, is_stopped ? 0 : kSteps);
+    };
+    pendulums.solver.after_step = [&](std::int64_t done) { has_ended = done == kSteps; };
     try {
-      pendulums.run.finish();
+      pendulums.run.solve(pendulums.solver);
       EXPECT_FALSE(is_stopped);
     } catch (const Error& error) {
       EXPECT_TRUE(is_stopped && error.exit() == Exit::run_again) << error.what();

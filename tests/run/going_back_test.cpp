@@ -51,9 +51,7 @@ TEST_F(GoingBack, NoCallThatThrowsBecomesAResult) {
       } catch (const std::runtime_error& error) {
         EXPECT_STREQ(error.what(), "halfway");
         ++thrown;
-        EXPECT_THAT([&] { run.run.finish(); }, throws(Exit::halted));
-        EXPECT_THAT([&] { run.run.step(); }, throws(Exit::bad_input));
-        EXPECT_THAT([&] { std::ignore = run.run.audit(); }, throws(Exit::bad_input));
+        EXPECT_THAT([&] { run.solve(); }, throws(Exit::bad_input));
       }
     }
     Oscillators again(options);
@@ -83,33 +81,30 @@ TEST_F(GoingBack, ADroppedTrialGivesTheArraysBack) {
     solver.step();
     if (++calls == 3) throw Error(Exit::bad_input, "as a callback in C fails");
   };
-  solver.run.restore();
-  EXPECT_THAT(
-      [&] {
-        solver.run.calibrate({.step = step, .energy = [] { return 0; }, .last_step = kSteps});
-      },
-      throws(Exit::bad_input));
+  const auto solve = [&] { solver.run.solve({.step = step, .energy = [] { return 0; }}); };
+  EXPECT_THAT(solve, throws(Exit::bad_input));
   EXPECT_THAT(solver.u, Each(1));
-  EXPECT_THAT([&] { solver.run.end_step(); }, ThrowsMessage<Error>(HasSubstr("in C fails")));
-  EXPECT_THAT([&] { solver.run.finish(); }, throws(Exit::bad_input));
+  EXPECT_THAT(solve, ThrowsMessage<Error>(HasSubstr("in C fails")));
 }
 
-TEST_F(GoingBack, AClientsLoopSavesNoPartOfAStep) {
+TEST_F(GoingBack, AnUntestedRunSavesNoPartOfAStep) {
   options.checkpoint.fingerprint = "decay";
   const auto stop_at = [&](std::int64_t last, bool halfway) {
-    Decay solver(options);
-    const auto first = solver.run.restore();
-    EXPECT_THAT(solver.u, Each(std::ldexp(1, -static_cast<int>(first))));
-    for (auto step = first; step < last; ++step) {
-      solver.step();
-      solver.run.end_step();
-    }
-    if (halfway && world_rank() == 1) solver.u[0] /= 2;
-    solver.run.finish();
-    return first;
+    Decay decay(options);
+    Solver solver = untested(decay.run, [&](std::int64_t n) {
+      if (halfway && n + 1 == last) {
+        if (world_rank() == 1) decay.u[0] /= 2;
+        crash(decay.run);
+      }
+      decay.step();
+    });
+    solver.before_steps = [&](std::int64_t first) {
+      EXPECT_THAT(decay.u, Each(std::ldexp(1, -static_cast<int>(first))));
+    };
+    return solve_to(last, decay.run, solver);
   };
   stop_at(5, false);
-  EXPECT_THAT([&] { stop_at(9, true); }, ThrowsMessage<Error>(HasSubstr("a part of a step")));
+  EXPECT_THROW(stop_at(9, true), Crash);
   EXPECT_EQ(stop_at(12, false), 5);
 }
 
@@ -131,10 +126,9 @@ struct Count {
   int steps = 7;
 };
 
+/// No noise is bearable, so the second pass is exact.
 void fail_a_pass(Oscillators& run) {
-  run.advance_to(kSteps);
-  run.run.end_here();
-  ASSERT_FALSE(run.run.audit(0));
+  run.solver.bearable = [] { return 0.0; };
 }
 
 TEST_F(GoingBack, BytesGoBackByTheirLoadOrByTheClient) {
@@ -146,6 +140,7 @@ TEST_F(GoingBack, BytesGoBackByTheirLoadOrByTheClient) {
                     count.protect(resets ? Count::Load::adds : Count::Load::replaces, resets));
     fail_a_pass(run);
     run.solve();
+    EXPECT_EQ(run.passes, 2);
     EXPECT_EQ(count.steps, 7 + kSteps);
   }
 }
@@ -155,7 +150,7 @@ TEST_F(GoingBack, BytesThatCannotGoBackLeaveThePassToTheNextStart) {
     Count count;
     Oscillators run(options, {}, count.protect(Count::Load::adds, false));
     fail_a_pass(run);
-    EXPECT_THAT([&] { run.run.step(); }, throws(Exit::run_again));
+    EXPECT_THAT([&] { run.solve(); }, throws(Exit::run_again));
   }
   Count count;
   Oscillators run(options, {}, count.protect(Count::Load::adds, false));
@@ -167,24 +162,31 @@ TEST_F(GoingBack, BytesThatCannotGoBackLeaveThePassToTheNextStart) {
 TEST_F(GoingBack, ReadersCallAStateByTheStepThatItHolds) {
   Oscillators run(options);
   fail_a_pass(run);
-  run.advance_to(45);
-  run.run.finish();
+  run.after(45, 2, [&] { run.run.end_here(Ending::for_now); });
+  run.solve();
   MPI_Barrier(MPI_COMM_WORLD);
   EXPECT_EQ(Reader({folder.path}).step(), 45);
   EXPECT_EQ(Reader({folder.path}, {.step = 45}).step(), 45);
   EXPECT_THAT([&] { Reader({folder.path}, {.step = kSteps + 45}); }, throws(Exit::bad_input));
 }
 
+/// Its count cannot go back, so the start that gives up a pass saves step 0 and ends.
+struct Forgetful {
+  explicit Forgetful(const Options& options)
+      : run(options, {}, count.protect(Count::Load::adds, false)) {}
+  Count count;
+  Oscillators run;
+};
+
 TEST_F(GoingBack, ReadersServeNoStateThatWasGivenUp) {
   options.checkpoint.every_steps = kSteps;
   {
-    Oscillators unfinished(options);
-    while (unfinished.run.step()) {
-    }
+    Forgetful unfinished(options);
+    unfinished.run.solver.bearable = [&]() -> double { crash(unfinished.run.run); };
+    EXPECT_THROW(unfinished.run.solve(), Crash);
   }
   options.compress = Compress::off;
-  Oscillators run(options);
-  EXPECT_THAT([&] { run.run.finish(); }, throws(Exit::run_again));
+  EXPECT_THAT([&] { Forgetful(options).run.solve(); }, throws(Exit::run_again));
   MPI_Barrier(MPI_COMM_WORLD);
   EXPECT_EQ(Reader({folder.path}).step(), 0);
   EXPECT_THAT([&] { Reader({folder.path}, {.step = kSteps}); },
@@ -192,10 +194,9 @@ TEST_F(GoingBack, ReadersServeNoStateThatWasGivenUp) {
 }
 
 TEST_F(GoingBack, ReadersServeAFinishedResultUntilTheNextPassHasOne) {
-  Oscillators(options).solve();
+  Forgetful(options).run.solve();
   options.compress = Compress::off;
-  Oscillators run(options);
-  EXPECT_THAT([&] { run.run.finish(); }, throws(Exit::run_again));
+  EXPECT_THAT([&] { Forgetful(options).run.solve(); }, throws(Exit::run_again));
   MPI_Barrier(MPI_COMM_WORLD);
   EXPECT_EQ(Reader({folder.path}).step(), kSteps);
   EXPECT_EQ(Reader({folder.path}, {.step = 0}).step(), 0);

@@ -48,14 +48,9 @@ struct Waves : Pond<double> {
     };
   }
 
-  Statistics hold() {
-    run.begin(solver);
-    do {
-      while (run.step()) {
-      }
-    } while (!run.audit());
-    run.finish();
-    return run.statistics();
+  Statistics solve_with_body() {
+    solver.after_step = [](std::int64_t /*done*/) {};
+    return solve();
   }
 
   std::int64_t begun_at = -1;
@@ -78,14 +73,15 @@ void store_lossy_steps(const Options& options) {
   Waves waves(options);
   waves.declare();
   waves.solver.last_step = 20;
-  EXPECT_GT(waves.hold().error_estimate, 0);
+  EXPECT_GT(waves.solve_with_body().error_estimate, 0);
 }
 
 TEST(Body, WithNoDeclarationIsExactAndNamesTheLine) {
-  for (const bool is_held : {false, true}) {
+  for (const bool is_on_all_ranks : {false, true}) {
     Waves waves(lossy_for(kSteps));
-    if (!is_held && world_rank() == 1) waves.solver.after_step = [](std::int64_t /*done*/) {};
-    const Statistics totals = is_held ? waves.hold() : waves.solve();
+    if (!is_on_all_ranks && world_rank() == 1)
+      waves.solver.after_step = [](std::int64_t /*done*/) {};
+    const Statistics totals = is_on_all_ranks ? waves.solve_with_body() : waves.solve();
     EXPECT_THAT(totals.why_exact, AllOf(HasSubstr("call input"), HasSubstr("no_inputs")));
     EXPECT_EQ(totals.verdict.tier, Verdict::Tier::exact);
     EXPECT_EQ(error_of(waves), 0);
@@ -97,7 +93,7 @@ TEST(Body, IsLossyWithEitherDeclarationAndSolveWithoutOneNeedsNone) {
     Waves waves(lossy_for(kSteps));
     if (line == "input") waves.declare();
     if (line == "no_inputs") waves.run.no_inputs();
-    const Statistics totals = line.empty() ? waves.solve() : waves.hold();
+    const Statistics totals = line.empty() ? waves.solve() : waves.solve_with_body();
     EXPECT_EQ(totals.why_exact, "");
     EXPECT_GT(totals.bytes_raw, 2 * totals.bytes_sent);
     EXPECT_THAT(error_of(waves), AllOf(testing::Gt(0), testing::Lt(1e-3))) << line;
@@ -127,28 +123,23 @@ TEST(Input, ThatOneRankChangesIsRefusedOnAllBeforeAnotherBodyOrSave) {
     }
     Waves mended(options);
     mended.declare();
-    EXPECT_EQ(mended.hold().why_exact, "");
+    EXPECT_EQ(mended.solve_with_body().why_exact, "");
     EXPECT_THAT(mended.begun_at, AllOf(testing::Ge(20), testing::Lt(step)));
     EXPECT_LT(error_of(mended), 1e-3);
   }
 }
 
 TEST(Input, IsComparedInEveryKindOfLoop) {
-  for (const std::string where : {"before_steps", "step", "end_step"}) {
+  for (const std::string where : {"before_steps", "step", "untested"}) {
     Waves waves(exact_for(kSteps));
     std::vector<char> table(100'001);
     waves.run.input("table", table);
     waves.declare();
     const auto edit = [&] { table.back() = world_rank() == 1 ? 1 : 0; };
     const auto start = [&] {
-      if (where == "end_step") {
-        waves.run.restore();
-        waves.run.end_step();
-        edit();
-        return waves.run.end_step();
-      }
+      if (where == "untested") waves.run.no_test_steps();
       if (where == "before_steps") waves.solver.before_steps = [&](auto /*done*/) { edit(); };
-      if (where == "step") waves.solver.advance = [&](auto /*amplitudes*/) { edit(); };
+      if (where != "before_steps") waves.solver.advance = [&](auto /*amplitudes*/) { edit(); };
       waves.solve();
     };
     EXPECT_THAT(start, is_refused("the input table had changed")) << where;
@@ -166,24 +157,22 @@ TEST(Input, ThatIsFollowedMayMoveButNotGrow) {
   EXPECT_THAT([&] { waves.solve(); }, is_refused("had changed after step 9,"));
 }
 
-TEST(Input, MayChangeOnceTheAuditHasPassed) {
+TEST(Input, MayChangeOnceTheRunHasFinished) {
   const Folder folder;
   Waves waves(exact_for(kSteps, &folder));
   waves.declare();
-  waves.run.begin(waves.solver);
-  while (waves.run.step()) {
-  }
-  ASSERT_TRUE(waves.run.audit());
+  waves.solve_with_body();
   waves.c2 = 0.1;
-  EXPECT_NO_THROW(waves.run.finish());
+  EXPECT_NO_THROW(waves.run.keep(
+      Field<double>{"last", span_of(waves.u), waves.sheet.grid(), waves.sheet.box()}));
 }
 
-TEST(Input, IsDeclaredOnceByAllRanksAndBeforeBegin) {
+TEST(Input, IsDeclaredOnceByAllRanksAndBeforeSolve) {
   Waves waves(exact_for(kSteps));
   waves.declare();
   EXPECT_THAT([&] { waves.declare(); }, is_refused("two inputs are named c2"));
   waves.run.input("source", span_of(waves.c2).first(world_rank() == 1 ? 1 : 0));
-  waves.run.begin(waves.solver);
+  waves.solve();
   EXPECT_THAT([&] { waves.run.no_inputs(); }, is_refused("must come before"));
 
   Waves uneven(exact_for(kSteps));

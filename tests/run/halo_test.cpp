@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "pond.hpp"
+#include "starts.hpp"
 
 namespace sbx::test {
 namespace {
@@ -329,31 +330,23 @@ TEST(Halo, OutputThatReadsStaleGhostsGetsThoseOfThePlainProgram) {
   }
 }
 
-enum class Loop : std::uint8_t { solve, held, tasks, end_step };
+enum class Loop : std::uint8_t { solve, tasks };
 
 void take_steps(Room& room, Loop loop, std::int64_t last,
                 const std::function<void(std::int64_t)>& step) {
   const Solver solver{.step = step, .energy = room.solver.energy, .last_step = last};
   if (loop == Loop::solve) {
     room.run.solve(solver);
-  } else if (loop == Loop::tasks) {
+  } else {
     for (Tasks tasks(room.run, {.energy = false, .last_step = last}); tasks.next();) {
       if (tasks.task() == Task::step) step(tasks.number());
     }
-  } else if (loop == Loop::held) {
-    for (room.run.begin(solver); room.run.step();) continue;
-    room.run.finish();
-  } else {
-    auto n = room.run.restore();
-    room.run.calibrate({.step = step, .energy = solver.energy, .last_step = last});
-    for (; n < last; ++n) step(n), room.run.end_step();
-    room.run.finish();
   }
 }
 
 // Step 10 sets a cell of the outer layer of ghosts, which nothing else fills. Step 70 may read it.
 TEST(Halo, OtherBoxesTestEveryStepThatMayReadALostGhost) {
-  for (const Loop loop : {Loop::solve, Loop::held, Loop::tasks, Loop::end_step}) {
+  for (const Loop loop : {Loop::solve, Loop::tasks}) {
     const Folder folder;
     const auto image_on = [&](std::array<std::int64_t, 4> cuts, std::int64_t last) {
       Options options = saving_at(1000, exact_for(kSteps, &folder));
@@ -379,7 +372,7 @@ TEST(Halo, OtherBoxesTestEveryStepThatMayReadALostGhost) {
 }
 
 TEST(Halo, GhostsThatNoStepFillsOrReadsResumeOnOtherBoxes) {
-  for (const Loop loop : {Loop::solve, Loop::held, Loop::tasks, Loop::end_step}) {
+  for (const Loop loop : {Loop::solve, Loop::tasks}) {
     const Folder folder;
     for (const std::int64_t last : {std::int64_t{30}, kSteps}) {
       Options options = saving_at(50, exact_for(kSteps, &folder));
@@ -389,24 +382,6 @@ TEST(Halo, GhostsThatNoStepFillsOrReadsResumeOnOtherBoxes) {
       EXPECT_LT(room.error_at(last), 1e-12);
     }
   }
-}
-
-TEST(Halo, ALoopOnEndStepNeedsItsLastStepOnOtherBoxes) {
-  const Folder folder;
-  const auto step_on = [&](std::array<std::int64_t, 4> cuts) {
-    Options options = saving_at(1, exact_for(kSteps, &folder));
-    options.checkpoint.fingerprint = "room";
-    Room room(options, cuts, {1, 1, 1});
-    const auto step = [&](std::int64_t /*n*/) { room.fill_ghosts(), room.swing(); };
-    const auto n = room.run.restore();
-    room.run.calibrate({.step = step, .energy = room.solver.energy});
-    step(n);
-    room.run.end_step();
-    room.run.finish();
-  };
-  step_on(kEven);
-  EXPECT_THAT([&] { step_on({0, 2, 9, 12}); }, is_refused("Give calibrate the loop's last step"));
-  step_on(kEven);
 }
 
 // Test steps see only zeros in that corner, so the step passes for linear.
@@ -462,11 +437,20 @@ TEST(Halo, StaleGhostsAreRefusedInTasksWithNoEnergy) {
   }
 }
 
-TEST(Halo, ALoopOnEndStepMustBeCalibrated) {
+// Nothing can show that its step reads no ghost cell that the other boxes have lost.
+TEST(Halo, AnUntestedRunResumesOnlyOnItsBoxes) {
   const Folder folder;
-  Room room(saving_at(50, exact_for(kSteps, &folder)), kEven, {1, 1, 1});
-  room.run.restore();
-  EXPECT_THAT([&] { room.run.end_step(); }, is_refused("Call calibrate"));
+  const auto step_on = [&](std::array<std::int64_t, 4> cuts) {
+    Options options = saving_at(1, exact_for(kSteps, &folder));
+    options.checkpoint.fingerprint = "room";
+    Room room(options, cuts, {1, 1, 1}, true, false);
+    const auto first = one_more_step(room.run, [&] { room.fill_ghosts(), room.swing(); });
+    EXPECT_LT(room.error_at(first + 1), 1e-12);
+    return first;
+  };
+  step_on(kEven);
+  EXPECT_THAT([&] { step_on({0, 2, 9, 12}); }, is_refused("ghost"));
+  EXPECT_EQ(step_on(kEven), 1);
 }
 
 TEST(Halo, TestStepsLeaveNothingInTheGhosts) {

@@ -9,9 +9,11 @@
 #include <filesystem>
 #include <numeric>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "membrane.hpp"
+#include "starts.hpp"
 
 namespace sbx::test {
 namespace {
@@ -20,7 +22,6 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 struct Choices {
-  bool own_loop = false;
   Compress compress = Compress::always;
   std::size_t receiver_node = 3;
   double energy_unit = 1;
@@ -66,18 +67,7 @@ Ending swing(const Choices& choices, const Folder& folder, std::int64_t last) {
     solver.traces.sample = [&](std::span<double> row) { row[0] = u[choices.receiver_node]; };
   }
 
-  if (choices.own_loop) {
-    run.record(solver.traces);
-    auto done = run.restore();
-    run.calibrate({.step = solver.step, .energy = solver.energy, .last_step = last});
-    for (; done < last; ++done) {
-      solver.step(done);
-      run.end_step(Energy{solver.energy()});
-    }
-    run.finish();
-  } else {
-    run.solve(solver);
-  }
+  run.solve(solver);
   return {run.traces().samples, run.statistics()};
 }
 
@@ -88,15 +78,13 @@ Ending resume(const Choices& first, const Choices& second) {
 }
 
 TEST(Resume, JoinsTheTracesOfOneReceiverAndRefusesThoseOfTwo) {
-  for (const bool own_loop : {false, true}) {
-    for (const Compress compress : {Compress::always, Compress::off}) {
-      for (const double cubic : {0.0, 0.01}) {
-        const Choices first{.own_loop = own_loop, .compress = compress, .cubic = cubic};
-        EXPECT_EQ(resume(first, first).trace, swing(first, Folder(), 200).trace);
-        Choices moved = first;
-        ++moved.receiver_node;
-        EXPECT_THAT([&] { resume(first, moved); }, ThrowsMessage<Error>(HasSubstr("receivers")));
-      }
+  for (const Compress compress : {Compress::always, Compress::off}) {
+    for (const double cubic : {0.0, 0.01}) {
+      const Choices first{.compress = compress, .cubic = cubic};
+      EXPECT_EQ(resume(first, first).trace, swing(first, Folder(), 200).trace);
+      Choices moved = first;
+      ++moved.receiver_node;
+      EXPECT_THAT([&] { resume(first, moved); }, ThrowsMessage<Error>(HasSubstr("receivers")));
     }
   }
 }
@@ -109,7 +97,7 @@ TEST(Resume, KeepsTheBudgetInOneUnitOfEnergy) {
 }
 
 TEST(Resume, StaysWithinTheToleranceIfReportsChangeTheirUnits) {
-  for (const auto& [loop, unit] : {std::pair{Loop::held, 1e-2}, {Loop::solve, 1e2}}) {
+  for (const auto& [loop, unit] : {std::pair{Loop::busy_output, 1e-2}, {Loop::solve, 1e2}}) {
     const Folder folder;
     const Options options{.steps = 300,
                           .compress = Compress::always,
@@ -135,9 +123,8 @@ TEST(Resume, StillNamesARootAsTheCause) {
 struct Problem {
   std::size_t split_axis = 0;
   bool by_amplitudes = false;
-  bool has_solver = true;
+  bool is_tested = true;
   bool counts_in_bytes = false;
-  bool sets_state_late = false;
   std::int64_t stiffer_node = -1;
   std::int64_t source_node = 70'000;
   std::int64_t louder_step = -1;
@@ -146,8 +133,9 @@ struct Problem {
   std::string fingerprint{};
   double other_unit = 0;  ///< If it is not 0, an `advance` has one more source, in these units.
   std::int64_t other_node = 5;
-  float sine = 0;      ///< A force that is not linear.
-  bool fails = false;  ///< One step after it has saved step 50.
+  float sine = 0;                  ///< A force that is not linear.
+  std::int64_t crashes_after = 0;  ///< Step 50 is saved.
+  std::function<void(Run&)> before_steps{};
 };
 
 constexpr std::int64_t kSide = 64;
@@ -225,33 +213,21 @@ std::pair<std::int64_t, std::int64_t> run_until(const Problem& problem, const Fo
     for (std::size_t i = 0; i < u.size(); ++i) sum += v[i] * v[i] + 0.1 * u[i] * (u[i] - v[i]);
     return sum;
   };
-  if (problem.has_solver && !problem.sets_state_late) {
-    Solver solver{
-        .energy = energy, .before_steps = [&](auto done) { first = done; }, .last_step = last};
-    solver.after_step = [&](auto done) { hop += done == problem.source_hops_after ? 1 : 0; };
-    if (problem.by_amplitudes) {
-      solver.sources = sources;
-      solver.advance = advance;
-    } else {
-      solver.step = step;
-    }
-    if (problem.fails) {
-      run.begin(solver);
-      while (run.steps_done() <= 50) run.step();
-    } else {
-      run.solve(solver);
-    }
-    return {first, calls};
+  Solver solver{.energy = energy, .last_step = last};
+  solver.before_steps = [&](auto done) {
+    first = done;
+    if (problem.before_steps) problem.before_steps(run);
+  };
+  solver.after_step = [&](auto done) { hop += done == problem.source_hops_after ? 1 : 0; };
+  if (problem.by_amplitudes) {
+    solver.sources = sources;
+    solver.advance = advance;
+  } else {
+    solver.step = step;
   }
-  first = run.restore();
-  if (problem.sets_state_late && first == 0) std::ranges::fill(u, 1);
-  if (problem.has_solver) run.calibrate({.step = step, .energy = energy, .last_step = last});
-  for (auto n = first; n < last; ++n) {
-    step(n);
-    run.end_step();
-    if (problem.fails && n == 50) return {first, calls};
-  }
-  run.finish();
+  if (!problem.is_tested) run.no_test_steps();
+  problem.crashes_after > 0 ? crash_after(problem.crashes_after, run, solver)
+                            : solve_all(run, solver);
   return {first, calls};
 }
 
@@ -304,11 +280,9 @@ TEST(Resume, GoesOnIfAStepBecomesAnAdvanceOrAnAdvanceNeedsTheSweep) {
 
 TEST(Resume, NeedsAFingerprintWhereItCannotCompareAndAdoptsTheFirst) {
   for (auto [problem, cause] :
-       {std::pair{Problem{.has_solver = false}, "no solver"},
-        {{.counts_in_bytes = true}, "changes count"},
+       {std::pair{Problem{.counts_in_bytes = true}, "changes count"},
         {{.source_hops_after = 45}, "changed between steps"},
-        {{.by_amplitudes = true, .source_hops_after = 45}, "changed between steps"},
-        {{.sets_state_late = true}, "initial state"}}) {
+        {{.by_amplitudes = true, .source_hops_after = 45}, "changed between steps"}}) {
     const Folder folder;
     run_until(problem, folder, 50);
     expect_refusal(problem, folder, cause);
@@ -322,7 +296,7 @@ TEST(Resume, NeedsAFingerprintWhereItCannotCompareAndAdoptsTheFirst) {
   }
   const Folder folder;
   run_until({}, folder, 50);
-  expect_refusal({.has_solver = false}, folder, "no solver");
+  expect_refusal({.is_tested = false}, folder, "fingerprint");
   EXPECT_EQ(run_until({}, folder, 80).first, 50);
 }
 
@@ -370,8 +344,12 @@ class Job : public testing::Test {
     MPI_Barrier(MPI_COMM_WORLD);
   }
 
-  static inline const Problem kBlind{.has_solver = false};
-  static inline const Problem kBlindAndFails{.has_solver = false, .fails = true};
+  /// Their step changes on the way, so a later start cannot compare it with the store.
+  static inline const Problem kBlind{.source_hops_after = 45};
+  static inline const Problem kBlindAndFails{.source_hops_after = 45, .crashes_after = 51};
+  /// Nor can these be compared. They save only under a fingerprint.
+  static inline const Problem kUntested{.is_tested = false};
+  static inline const Problem kUntestedAndFails{.is_tested = false, .crashes_after = 51};
 
  private:
   int starts_ = 0;
@@ -396,7 +374,7 @@ TEST_F(Job, ComparesAfterItsOwnRestartInFewSteps) {
                                          {Problem{.sine = 0.01F}, 21}}) {
     const Folder folder;
     Problem failing = same;
-    failing.fails = true;
+    failing.crashes_after = 51;
     run_until(failing, folder, 80);
     for (const auto& [field, value] : {std::pair{&Problem::stiffer_node, 123'456},
                                        {&Problem::source_node, 70'001},
@@ -429,18 +407,19 @@ TEST_F(Job, ComparesTheStoreOfAnotherOfItsRuns) {
 }
 
 TEST_F(Job, NeverGivesAShotTheStoreOfAnotherInItsFolder) {
-  for (const char* survey : {"", "survey"}) {
+  for (const auto& [survey, shot, failing] :
+       {std::tuple{"", kBlind, kBlindAndFails}, {"survey", kUntested, kUntestedAndFails}}) {
     setenv("SBX_FINGERPRINT", survey, 1);
     const Folder scratch;
-    run_until(kBlind, scratch, 80);
-    expect_refusal(kBlind, scratch, "fingerprint");
+    run_until(shot, scratch, 80);
+    expect_refusal(shot, scratch, "fingerprint");
     empty(scratch);
     restart();
-    run_until(kBlind, scratch, 80);
+    run_until(shot, scratch, 80);
     empty(scratch);
-    run_until(kBlindAndFails, scratch, 80);
+    run_until(failing, scratch, 80);
     restart();
-    EXPECT_EQ(run_until(kBlind, scratch, 80).first, 0);
+    EXPECT_EQ(run_until(shot, scratch, 80).first, 0);
   }
 }
 
@@ -460,12 +439,12 @@ TEST_F(Job, TakesARunAgainThatFinishedJustBeforeItFailedAndCannotBeCompared) {
   run_until(kBlind, folder, 80);
   for (int retakes = 0; retakes < 3; ++retakes) {
     restart();
-    EXPECT_EQ(run_until(kBlind, folder, 80), (std::pair<std::int64_t, std::int64_t>(0, 80)));
+    EXPECT_EQ(run_until(kBlind, folder, 80).first, 0);
   }
   restart();
   expect_refusal(kBlind, folder, "fingerprint");
 
-  const Problem counting{.has_solver = false, .counts_in_bytes = true};
+  const Problem counting{.counts_in_bytes = true};
   const Folder other;
   run_until(counting, other, 80);
   restart();
@@ -473,7 +452,7 @@ TEST_F(Job, TakesARunAgainThatFinishedJustBeforeItFailedAndCannotBeCompared) {
   restart();
   EXPECT_EQ(run_until(counting, other, 80).first, 0);
 
-  const Problem named{.has_solver = false, .fingerprint = "shot 1"};
+  const Problem named{.is_tested = false, .fingerprint = "shot 1"};
   const Folder third;
   run_until(named, third, 80);
   restart();
@@ -482,37 +461,47 @@ TEST_F(Job, TakesARunAgainThatFinishedJustBeforeItFailedAndCannotBeCompared) {
 
 TEST_F(Job, DropsWhatAnotherShotKeptBeforeItsFirstStep) {
   const Folder folder;
+  std::vector<double> model(1);
+  const Field<double> field{"model", model, {3, 1, 1}, {{world_rank(), 0, 0}, {1, 1, 1}}};
   for (const bool first : {true, false}) {
-    sbx::Run run(MPI_COMM_WORLD,
-                 {.steps = 1, .checkpoint = {.folder = folder.path}, .progress = nullptr});
-    std::vector<double> model(1);
-    const Field<double> field{.name = "model",
-                              .values = model,
-                              .grid = {3, 1, 1},
-                              .box = {{world_rank(), 0, 0}, {1, 1, 1}}};
-    EXPECT_EQ(run.restore(), 0);
-    EXPECT_THAT([&] { run.recall(field); }, ThrowsMessage<Error>(HasSubstr("never kept")));
-    if (first) run.keep(field);
-    run.end_step();
-    run.finish();
+    Problem shot = kBlind;
+    shot.before_steps = [&](sbx::Run& run) {
+      EXPECT_THAT([&] { run.recall(field); }, ThrowsMessage<Error>(HasSubstr("never kept")));
+      if (first) run.keep(field);
+    };
+    EXPECT_EQ(run_until(shot, folder, 80).first, 0);
     restart();
   }
+}
+
+// With no solver to compare, only its turn in the folder speaks for the store.
+TEST_F(Job, KeepsTheTurnOfARunThatIsOpenedAgainAfterAFailureWithNothingSaved) {
+  const Folder folder;
+  const auto open = [&](std::int64_t crashes_after) {
+    return run_until({.is_tested = false, .fingerprint = "a", .crashes_after = crashes_after},
+                     folder, 80)
+        .first;
+  };
+  open(2);
+  open(51);
+  restart();
+  EXPECT_EQ(open(0), 50);
 }
 
 TEST_F(Job, TakesTheFingerprintOfASurveyForAMovedFolderButNotForACopy) {
   setenv("SBX_FINGERPRINT", "survey", 1);
   const Folder folder;
   const Folder copy;
-  run_until(kBlindAndFails, folder, 80);
+  run_until(kUntestedAndFails, folder, 80);
   MPI_Barrier(MPI_COMM_WORLD);
   if (world_rank() == 0)
     std::filesystem::copy(folder.path, copy.path, std::filesystem::copy_options::recursive);
   MPI_Barrier(MPI_COMM_WORLD);
   restart();
-  expect_refusal(kBlind, copy, "same fingerprint");
+  expect_refusal(kUntested, copy, "same fingerprint");
   empty(folder);
   restart();
-  EXPECT_EQ(run_until(kBlind, copy, 80).first, 50);
+  EXPECT_EQ(run_until(kUntested, copy, 80).first, 50);
 }
 
 /// The state, an image with a bound of its own, and a trace.
@@ -558,8 +547,7 @@ TEST(Store, OfAFinishedRunHandsBackTheSameBits) {
 }
 
 TEST(Resume, StartsOverIfAnEarlierRunHasReplacedItsResult) {
-  for (Problem later :
-       {Problem{.by_amplitudes = true}, {.has_solver = false, .fingerprint = "b"}}) {
+  for (Problem later : {Problem{.by_amplitudes = true}, {.is_tested = false, .fingerprint = "b"}}) {
     const Folder first;
     const Folder second;
     const auto run_first = [&](Compress compress) {

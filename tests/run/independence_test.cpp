@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "sbx/job.hpp"
-#include "sbx/turns.hpp"
+#include "sbx/tasks.hpp"
 
 namespace sbx {
 namespace {
@@ -67,11 +67,11 @@ class Independence : public testing::Test {
     if (rank_in(MPI_COMM_WORLD) == 0) fs::remove_all(root_);
   }
 
-  void hold_loop(const fs::path& folder) const {
+  static void take_tasks(const fs::path& folder) {
     Counter team(MPI_COMM_SELF, folder);
-    team.run.begin(team.solver);
-    while (team.run.step()) continue;
-    team.run.finish();
+    for (Tasks tasks(team.run, {.energy = false}); tasks.next();) {
+      if (tasks.task() == Task::step) team.u[0] += 1;
+    }
     EXPECT_EQ(team.u[0], 6);
   }
 
@@ -82,13 +82,12 @@ class Independence : public testing::Test {
     EXPECT_EQ(team.u[0], 6);
   }
 
-  void own_loop() const {
+  void solve_untested() const {
     Counter team(MPI_COMM_SELF, own_);
-    for (auto step = team.run.restore(); step < 6; ++step) {
-      team.u[0] += 1;
-      team.run.end_step();
-    }
-    team.run.finish();
+    team.run.no_test_steps();
+    team.solver.after_step = [](std::int64_t) {};
+    team.run.solve(team.solver);
+    EXPECT_EQ(team.u[0], 6);
   }
 
   template <class Loop>
@@ -104,42 +103,27 @@ class Independence : public testing::Test {
   fs::path own_;
 };
 
-TEST_F(Independence, AHeldLoopNeedsTheWord) {
-  expect_to_need_the_word([this] { hold_loop(own_); });
+TEST_F(Independence, ALoopOfTasksNeedsTheWord) {
+  expect_to_need_the_word([this] { take_tasks(own_); });
 }
 
 TEST_F(Independence, SoDoesAnAfterStep) {
   expect_to_need_the_word([this] { solve(true); });
 }
 
-TEST_F(Independence, SoDoesALoopOnEndStep) {
-  expect_to_need_the_word([this] { own_loop(); });
+TEST_F(Independence, SoDoesAnUntestedRun) {
+  expect_to_need_the_word([this] { solve_untested(); });
 }
 
 TEST_F(Independence, ARunWithNoBodyOrNoStoreDoesNot) {
   solve(false);
-  hold_loop({});
+  take_tasks({});
 }
 
-TEST_F(Independence, NorDoesThePartnerOfARunOnAllRanks) {
-  Counter all(MPI_COMM_WORLD, root_ / "all");
-  Counter team(MPI_COMM_SELF, own_);
-  all.run.begin(all.solver);
-  team.run.begin(team.solver);
-  Turns turns(all.run, team.run);
-  for (bool goes_on = true; goes_on && turns.next();) {
-    goes_on = all.run.step();
-    goes_on &= team.run.step();
-  }
-  team.run.finish();
-  all.run.finish();
-  EXPECT_EQ(team.u[0], 6);
-}
-
-TEST_F(Independence, AnOpenRunOnAllRanksIsNoPartner) {
-  Counter outer(MPI_COMM_WORLD, root_ / "all");
-  outer.run.begin(outer.solver);
-  expect_to_need_the_word([this] { hold_loop(own_); });
+TEST_F(Independence, AFinishedRunOnAllRanksChangesNothing) {
+  Counter earlier(MPI_COMM_WORLD, root_ / "all");
+  earlier.run.solve(earlier.solver);
+  expect_to_need_the_word([this] { take_tasks(own_); });
 }
 
 TEST_F(Independence, AllRanksMustSayTheSame) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "membrane.hpp"
+#include "starts.hpp"
 
 namespace sbx::test {
 namespace {
@@ -86,10 +87,12 @@ TEST(TestSteps, AddNothingToAnotherRun) {
   const std::array<Folder, 2> folders;
   Rotor other(folders[0]);
   auto frames = other.series();
-  other.run.restore();
   const Field<double> kept{.name = "kept", .values = other.a, .grid = other.grid, .box = other.box};
-  frames.append(3, other.a);
-  other.run.keep(kept);
+  other.solver.before_steps = [&](std::int64_t) {
+    frames.append(3, other.a);
+    other.run.keep(kept);
+  };
+  other.run.solve(other.solver);
 
   Rotor rotor(folders[1]);
   rotor.solver.step = [&](std::int64_t n) {
@@ -99,7 +102,7 @@ TEST(TestSteps, AddNothingToAnotherRun) {
     other.run.keep(
         Field<double>{.name = "kept", .values = rotor.a, .grid = kept.grid, .box = kept.box});
   };
-  rotor.run.begin(rotor.solver);
+  restore_only(rotor.run, rotor.solver);
   EXPECT_THAT(frames.steps(), testing::ElementsAre(3));
   other.run.recall(kept);
   EXPECT_THAT(other.a, Each(1));
@@ -108,14 +111,13 @@ TEST(TestSteps, AddNothingToAnotherRun) {
 TEST(TestSteps, MayNotMoveAnotherRunOn) {
   const std::array<Folder, 2> folders;
   Rotor other(folders[0]);
-  other.run.begin(other.solver);
   Rotor rotor(folders[1]);
   rotor.solver.step = [&](std::int64_t) {
     rotor.turn();
-    std::ignore = other.run.step();
+    other.run.solve(other.solver);
   };
   EXPECT_THAT([&] { rotor.run.solve(rotor.solver); },
-              ThrowsMessage<Error>(HasSubstr("between the steps")));
+              testing::Throws<Error>(testing::Property(&Error::exit, Exit::bad_input)));
   EXPECT_EQ(other.run.steps_done(), 0);
   EXPECT_THAT(other.a, Each(1));
 }
@@ -178,42 +180,44 @@ TEST(Stop, IsHeardInTheChecksAndLeavesTheRealState) {
   EXPECT_NEAR(rotor.a[0], Rotor::a_after(kSteps), 1e-12);
 }
 
-enum class Output : std::uint8_t { before_end_step, after_end_step, sliding_window };
+enum class Output : std::uint8_t { in_step, after_step, sliding_window };
 
-class OwnLoop : public testing::TestWithParam<Output> {};
+class Untested : public testing::TestWithParam<Output> {};
 
-TEST_P(OwnLoop, ARestartHasJustTheFramesOfItsSteps) {
+TEST_P(Untested, ARestartHasJustTheFramesOfItsSteps) {
   const Folder folder;
   const bool slides = GetParam() == Output::sliding_window;
   const auto take_steps = [&](bool is_stopped) {
     Rotor rotor(folder, 8, false, Norm::lossless, {}, "rotor");
     auto frames = rotor.series();
-    auto n = rotor.run.restore();
-    std::vector<std::int64_t> wanted(slides ? std::min<std::int64_t>(n, 2) : n);
-    std::iota(wanted.begin(), wanted.end(), n + 1 - std::ssize(wanted));
-    EXPECT_EQ(frames.steps(), wanted);
-    EXPECT_EQ(n == 0, is_stopped);
-    if (n > 0) {
-      std::vector<double> frame(rotor.a.size());
-      frames.read(n, frame);
-      EXPECT_EQ(frame, rotor.a);
-    }
-    while (++n <= kSteps) {
+    Solver solver = untested(rotor.run, [&](std::int64_t n) {
       rotor.turn();
-      if (GetParam() == Output::before_end_step) frames.append(n, rotor.a);
-      rotor.run.end_step();
+      if (GetParam() == Output::in_step) frames.append(n + 1, rotor.a);
+    });
+    solver.before_steps = [&](std::int64_t n) {
+      std::vector<std::int64_t> wanted(slides ? std::min<std::int64_t>(n, 2) : n);
+      std::iota(wanted.begin(), wanted.end(), n + 1 - std::ssize(wanted));
+      EXPECT_EQ(frames.steps(), wanted);
+      EXPECT_EQ(n == 0, is_stopped);
+      if (n > 0) {
+        std::vector<double> frame(rotor.a.size());
+        frames.read(n, frame);
+        EXPECT_EQ(frame, rotor.a);
+      }
+    };
+    solver.after_step = [&](std::int64_t n) {
       if (slides) frames.erase(0, n - 2);
-      if (GetParam() != Output::before_end_step) frames.append(n, rotor.a);
+      if (GetParam() != Output::in_step) frames.append(n, rotor.a);
       if (is_stopped && n == 1) std::raise(SIGTERM);
-    }
-    rotor.run.finish();
+    };
+    rotor.run.solve(solver);
   };
   EXPECT_THAT([&] { take_steps(true); }, stops());
   take_steps(false);
 }
 
-INSTANTIATE_TEST_SUITE_P(Series, OwnLoop,
-                         testing::Values(Output::before_end_step, Output::after_end_step,
+INSTANTIATE_TEST_SUITE_P(Series, Untested,
+                         testing::Values(Output::in_step, Output::after_step,
                                          Output::sliding_window));
 
 TEST(Series, ItsFramesNeverPassForTighterOnes) {
@@ -222,10 +226,11 @@ TEST(Series, ItsFramesNeverPassForTighterOnes) {
     Rotor rotor(folder, 8, false, Norm::lossless, {}, "rotor");
     Series<double> frames(rotor.run,
                           {.name = "u", .grid = rotor.grid, .box = rotor.box, .bound = bound});
-    rotor.run.restore();
-    if (frames.steps().empty()) frames.append(0, rotor.a);
+    rotor.solver.before_steps = [&](std::int64_t) {
+      if (frames.steps().empty()) frames.append(0, rotor.a);
+    };
+    rotor.run.solve(rotor.solver);
     frames.read(0, rotor.a);
-    rotor.run.finish();
   };
   read_under(0.1);
   read_under(0.2);
@@ -240,8 +245,10 @@ TEST(Memory, TheInitialStateWaitsInTheStore) {
   Rotor rotor(folder, 1500);  // An array must outweigh MPI's own pools: UCX takes 8 MB.
   const auto in_use = [] { return static_cast<double>(mallinfo2().uordblks + mallinfo2().hblkhd); };
   const double before = in_use();
-  rotor.run.begin(rotor.solver);
-  EXPECT_LT(in_use() - before, sizeof(double) * static_cast<double>(rotor.a.size()));
+  rotor.solver.before_steps = [&](std::int64_t) {
+    EXPECT_LT(in_use() - before, sizeof(double) * static_cast<double>(rotor.a.size()));
+  };
+  restore_only(rotor.run, rotor.solver);
 }
 
 TEST(Checkpoints, AComplexValueMayHaveOneWeight) {

@@ -22,13 +22,8 @@ TEST(LimitError, HoldsForTheRoundOffThatFaintFirstStepsLeadTo) {
       pond->v += static_cast<float>(amplitudes[0]) * pattern;
       pond->swing();
     };
-    pond->run.begin(pond->solver);
-    pond->run.limit_error(cap);
-    do {
-      while (pond->run.step()) {
-      }
-    } while (!pond->run.audit());
-    pond->run.finish();
+    pond->solver.before_steps = [&](std::int64_t) { pond->run.limit_error(cap); };
+    pond->solve();
     return pond;
   };
   const auto exact = shoot(exact_for(kSteps), HUGE_VAL);

@@ -206,12 +206,22 @@ void Membrane<T>::note_state(std::int64_t steps_done) {
 
 template <class T>
 void Membrane<T>::run_to(std::int64_t last) {
-  if (traits_.loop != Loop::solve && traits_.loop != Loop::held) return own_loop(last);
+  run.input("c2", c2_);
+  if (traits_.loop == Loop::no_energy) return take_tasks(last);
   Solver solver{.step = [this](std::int64_t n) { step(n); },
                 .energy = [this] { return energy() + traits_.energy_at_rest; },
-                .after_step = [this](std::int64_t done) { note_state(done); },
+                .after_step =
+                    [this](std::int64_t done) {
+                      note_state(done);
+                      if (traits_.loop == Loop::busy_output) take_laplacian(v_);
+                    },
                 .before_steps = [this](std::int64_t done) { steps_begun_at = done; },
                 .last_step = last};
+  if (traits_.loop == Loop::untested) {
+    run.no_test_steps();
+    solver.energy = nullptr;
+    return run.solve(solver);
+  }
   if (traits_.form != Form::numbered) {
     const bool timed = traits_.form == Form::time_as_amplitude;
     solver.step = nullptr;
@@ -233,37 +243,16 @@ void Membrane<T>::run_to(std::int64_t last) {
     solver.traces.receivers = {world_rank()};
     solver.traces.sample = [this, i = node_at(*place)](auto samples) { samples[0] = v_[i]; };
   }
-  run.input("c2", c2_);
-  if (traits_.loop == Loop::solve) return run.solve(solver);
-  run.begin(solver);
-  do {
-    while (run.step()) take_laplacian(v_);
-  } while (!run.audit());
-  run.finish();
+  run.solve(solver);
 }
 
 template <class T>
-void Membrane<T>::own_loop(std::int64_t last) {
-  if (traits_.cubic != 0) run.input("c2", c2_);
-  steps_begun_at = run.restore();
-  if (traits_.loop != Loop::unchecked) {
-    const bool to_the_end = traits_.loop == Loop::calibrated_to_the_end;
-    run.calibrate({.step = [this](std::int64_t n) { step(n); },
-                   .energy = [this] { return energy(); },
-                   .last_step = to_the_end ? std::optional(last) : std::nullopt});
+void Membrane<T>::take_tasks(std::int64_t last) {
+  for (Tasks tasks(run, {.energy = false, .start = true, .last_step = last}); tasks.next();) {
+    if (tasks.task() == Task::start) steps_begun_at = tasks.number();
+    if (tasks.task() == Task::step) step(tasks.number());
+    if (tasks.task() == Task::output) note_state(tasks.number());
   }
-  for (auto n = steps_begun_at; n < last; ++n) {
-    step(n);
-    note_state(n + 1);
-    std::optional<Energy> share;
-    if (run.wants_energy()) {
-      const double mine = traits_.report_unit * energy();
-      share = {traits_.reports == Reports::shares ? mine : total(mine)};
-      if (traits_.reports == Reports::only_rank_0 && world_rank() != 0) share.reset();
-    }
-    run.end_step(share);
-  }
-  run.finish();
 }
 
 template <class T>

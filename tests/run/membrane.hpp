@@ -18,7 +18,12 @@ namespace sbx::test {
 
 enum class Buffers : std::uint8_t { in_place, followed, swapped };
 enum class Memory : std::uint8_t { none, protected_too, forgotten };
-enum class Loop : std::uint8_t { solve, held, calibrated, calibrated_to_the_end, unchecked };
+enum class Loop : std::uint8_t {
+  solve,
+  busy_output,  ///< `solve`, whose `after_step` uses the plans.
+  no_energy,    ///< The loop of tasks, which is exact without an energy.
+  untested,     ///< `solve` after `no_test_steps`.
+};
 /// How the solver is given: `step`, `advance`, or an `advance` that has the time for an amplitude.
 enum class Form : std::uint8_t { numbered, amplitudes, time_as_amplitude };
 enum class Reports : std::uint8_t { shares, totals, only_rank_0, share_of_rank_0 };
@@ -72,7 +77,7 @@ struct Traits {
   /// The same physics, with none of the ways to get sbx wrong.
   [[nodiscard]] Traits without_sbx() const {
     Traits plain = *this;
-    plain.loop = Loop::unchecked;
+    plain.loop = Loop::untested;
     plain.reports = Reports::shares;
     plain.buffers = Buffers::in_place;
     return plain;
@@ -112,7 +117,7 @@ class Membrane {
   void filter();
   void take_laplacian(const std::vector<T>& values);
   double energy();
-  void own_loop(std::int64_t last);
+  void take_tasks(std::int64_t last);
   void note_state(std::int64_t steps_done);
   /// Leaves `exact` as it was.
   static double error_of(const Moment& moment, const Moment& truth, Membrane& exact);

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "sbx/sbx.hpp"
+#include "starts.hpp"
 
 namespace sbx::test {
 
@@ -33,7 +34,7 @@ class Oscillators {
   static constexpr double points = side * side * side;
 
   Oscillators(const Options& options, const Physics& physics = {},
-              const std::function<void(Run&, Solver&)>& before_begin = {})
+              const std::function<void(Run&, Solver&)>& prepare = {})
       : run(MPI_COMM_WORLD, options),
         physics_(physics),
         layout_(transpose(MPI_COMM_WORLD, slab(0), slab(1))),
@@ -55,28 +56,29 @@ class Oscillators {
                                 .norm = Norm::energy,
                                 .weights = std::span(&weight_, 1)});
     }
-    Solver solver{.advance = [this](auto /*no sources*/) { step(); },
-                  .energy = [this] { return energy(); },
-                  .last_step = physics.last_step};
+    solver = {.advance = [this](auto /*no sources*/) { step(); },
+              .energy = [this] { return energy(); },
+              .last_step = physics.last_step};
     if (physics.reports_losses) {
       solver.report = [this] { return Energy{energy(), -std::exchange(losses_, 0)}; };
     }
     run.no_inputs();
-    if (before_begin) before_begin(run, solver);
-    run.begin(solver);
+    if (prepare) prepare(run, solver);
+    extend(solver.before_steps, [this](std::int64_t done) {
+      if (passes++ == 0) begun_at = done;
+    });
   }
 
-  void advance_to(std::int64_t last) {
-    while (run.steps_done() < last && run.step()) {
-    }
-  }
+  void solve() { run.solve(solver); }
+  void solve_to(std::int64_t step) { test::solve_to(step, run, solver); }
+  void crash_after(std::int64_t step) { test::crash_after(step, run, solver); }
+  std::int64_t restore_only() { return test::restore_only(run, solver); }
 
-  void solve() {
-    do {
-      advance_to(physics_.last_step);
-      run.end_here(Ending::for_now);
-    } while (!run.audit());
-    run.finish();
+  /// Calls `work` in the output after that step of that pass, from 1.
+  void after(std::int64_t step, int pass, const std::function<void()>& work) {
+    extend(solver.after_step, [=, this](std::int64_t done) {
+      if (done == step && passes == pass) work();
+    });
   }
 
   void nudge() { a_.front() += 1; }
@@ -93,7 +95,10 @@ class Oscillators {
   }
 
   Run run;
-  std::function<void()> in_each_step;
+  Solver solver;
+  std::function<void()> in_each_step;  ///< Real or not, but for the tests at the start.
+  std::int64_t begun_at = -1;
+  int passes = 0;
 
  private:
   static Box slab(std::size_t axis) {
@@ -114,7 +119,7 @@ class Oscillators {
   }
 
   void step() {
-    if (in_each_step) in_each_step();
+    if (in_each_step && passes > 0) in_each_step();
     for (int trip = 0; trip < physics_.round_trips; ++trip) {
       out_.exchange(a_, away_);
       back_.exchange(away_, a_);

@@ -83,17 +83,11 @@ double total(double share) {
 
 void shift(Values& values) { std::rotate(values.begin(), values.begin() + 1, values.end()); }
 
-/// Leaves a checkpoint at `step` that is no result, and so may be rounded.
-void step_to(Run& run, std::int64_t step) {
-  while (run.steps_done() <= step && run.step()) {
-  }
-}
-
 TEST(Items, ComeBackByNameWhateverOrderEachRankProtectsThemIn) {
   const Folder folder;
   for (const int start : {0, 1}) {
-    std::array values{noise(0), noise(2), noise(4), noise(6)};
-    if (start == 1) values.fill(Values(values[0].size()));
+    std::array<Values, 4> values;
+    values.fill(Values(volume(plane().extent)));
     sbx::Run run(MPI_COMM_WORLD, options_in(folder, 1, 1));
     std::array fields{field("p", values[0]), field("q", values[1]), field("r", values[2]),
                       field("s", values[3])};
@@ -105,8 +99,10 @@ TEST(Items, ComeBackByNameWhateverOrderEachRankProtectsThemIn) {
     indices[0] = {2 - world_rank()};
     fields[3].indices = indices;
     for (int i = 0; i < 4; ++i) run.protect(fields[world_rank() == start ? 3 - i : i]);
-    if (run.restore() == 0) run.end_step();
-    run.finish();
+    const auto step = [&](std::int64_t) {
+      for (int i = 0; i < 4; ++i) std::ranges::copy(noise(2 * i), values.at(i).begin());
+    };
+    EXPECT_EQ(solve_all(run, untested(run, step)), start);
     EXPECT_EQ(values, (std::array{noise(0), noise(2), noise(4), noise(6)}));
   }
 }
@@ -119,13 +115,15 @@ TEST(Items, OfAnotherTypeOrNameOnOneRankAreRefusedBeforeTheFirstStep) {
     sbx::Run run(MPI_COMM_WORLD, options_in(folder, 1, 1));
     world_rank() == 0 ? run.protect(Field<float>{.name = "u", .values = {}, .grid = kGrid})
                       : run.protect(field("u", values));
-    EXPECT_THAT([&] { run.restore(); }, refused);
+    EXPECT_THAT([&] { restore_only(run, untested(run)); }, refused);
   }
   sbx::Run run(MPI_COMM_WORLD, options_in(folder, 1, 1));
   run.protect(field("u", values));
-  run.restore();
-  EXPECT_THAT([&] { run.keep(field(world_rank() == 1 ? "p" : "q", values)); }, refused);
-  run.finish();
+  Solver solver = untested(run);
+  solver.before_steps = [&](std::int64_t) {
+    EXPECT_THAT([&] { run.keep(field(world_rank() == 1 ? "p" : "q", values)); }, refused);
+  };
+  run.solve(solver);
 }
 
 TEST(Items, ThatShareMemoryAreRefused) {
@@ -136,7 +134,7 @@ TEST(Items, ThatShareMemoryAreRefused) {
   sbx::Run run(MPI_COMM_WORLD, options_in(folder, 1, 1));
   run.protect(field("u", u));
   run.protect(field("previous", follow(previous)));
-  EXPECT_THAT([&] { run.restore(); },
+  EXPECT_THAT([&] { restore_only(run, untested(run)); },
               ThrowsMessage<Error>(HasSubstr("arrays previous and u share memory")));
 }
 
@@ -193,117 +191,16 @@ TEST(Items, ComeBackToTheBuffersThatTheRestoredBytesName) {
     run.protect(
         Bytes{"turn", [&] { return std::vector{turn}; }, [&](auto bytes) { turn = bytes[0]; }});
     run.protect(field("now", level(1)));
-    ASSERT_EQ(run.restore(), start);
-    if (start == 0) {
+    const auto step = [&](std::int64_t) {
       ring[2] = noise(3);
       turn = std::byte{1};
-      run.end_step();
-    }
-    run.finish();
+    };
+    ASSERT_EQ(solve_all(run, untested(run, step)), start);
     EXPECT_TRUE(ring[1] == noise(1) && ring[2] == noise(3));
   }
 }
 
-/// Counts to `last` in a ring of `size` buffers, whose slot is the step's number, less the restored
-/// step if `counts_from_restore`. Returns the count.
-double count_in_ring(const Folder& folder, int size, std::int64_t last, bool counts_from_restore,
-                     const Box& box = plane()) {
-  Values ring(size * volume(box.extent));
-  std::int64_t turn = 0;
-  const auto slot = [&](std::int64_t n) {
-    return std::span(ring).subspan(n % size * volume(box.extent), volume(box.extent));
-  };
-  sbx::Run run(MPI_COMM_WORLD, options_in(folder, 40, 1));
-  run.protect(
-      Field<double>{"u", Array<double>(std::function([&] { return slot(turn); })), kGrid, box});
-  std::array resting{Values(volume(plane().extent)), Values(volume(plane().extent))};
-  run.protect(field("one", resting[0]));
-  run.protect(field("another", resting[1]));
-  const std::int64_t first = run.restore();
-  turn = counts_from_restore ? 0 : first;
-  for (std::int64_t n = first; n < last; ++n) {
-    std::ranges::transform(slot(turn), slot(turn + 1).begin(), [](double u) { return u + 1; });
-    ++turn;
-    run.end_step();
-  }
-  run.finish();
-  return slot(turn)[0];
-}
-
-TEST(Ring, ThatIsIndexedByTheStepIsRefusedWhereItsSlotDiffers) {
-  for (const auto& [size, stop] : {std::pair{2, 7}, {3, 7}, {3, 8}}) {
-    const Folder folder;
-    EXPECT_EQ(count_in_ring(folder, size, 6, false), 6);
-    EXPECT_EQ(count_in_ring(folder, size, stop, false), stop);
-    for (const int more : {0, 1, 9}) {
-      std::string refusal;
-      try {
-        count_in_ring(folder, size, stop + more, false);
-      } catch (const Error& error) {
-        refusal = error.what();
-      }
-      EXPECT_THAT(refusal, HasSubstr("depends on the step's number")) << size << stop << more;
-    }
-    // The refused starts have spoilt nothing, and the advice works on this store.
-    for (const int more : {0, 1, 9})
-      EXPECT_EQ(count_in_ring(folder, size, stop + more, true), stop + more);
-  }
-}
-
-TEST(Ring, ThatIsIndexedByTheStepIsRefusedOnOtherBoxesToo) {
-  const Folder folder;
-  const auto refusal = [&](std::int64_t last, const Box& box, bool counts_from_restore) {
-    try {
-      EXPECT_EQ(count_in_ring(folder, 3, last, counts_from_restore, box), last);
-    } catch (const Error& error) {
-      return std::string(error.what());
-    }
-    return std::string();
-  };
-  EXPECT_EQ(refusal(7, plane(), false), "");
-  const Box rows{{0, world_rank() * 11, 0}, {3, world_rank() < 2 ? 11 : 10, 32}};
-  for (const int last : {7, 8}) EXPECT_THAT(refusal(last, rows, false), HasSubstr("step's number"));
-  for (const int last : {7, 8}) EXPECT_EQ(refusal(last, rows, true), "");
-}
-
-TEST(Items, WithAPlaneThatMovesAreNotTakenForSwapped) {
-  const Folder folder;
-  Values u(12 * 12 * 12);
-  sbx::Run run(MPI_COMM_WORLD, options_in(folder, 40, 20));
-  run.protect(Field<double>{"u", u, {36, 12, 12}, {{12 * world_rank(), 0, 0}, {12, 12, 12}}});
-  run.restore();
-  for (std::size_t step = 0; step < 40; ++step) {
-    for (std::size_t i = 0; i < u.size(); ++i) u[i] = i % 12 == step % 12 ? 1 : 0;
-    ASSERT_NO_THROW(run.end_step());
-  }
-  run.finish();
-}
-
-TEST(Items, WithAFewValuesThatBeatAreSwappedUnlessAFieldGoesOnBesideThem) {
-  for (const auto& [arrays, has_field] : {std::pair{1, true}, {2, true}, {2, false}, {1, false}}) {
-    const Folder folder;
-    std::array levels{noise(0), noise(1)};
-    sbx::Run run(MPI_COMM_WORLD, options_in(folder, 20, 20));
-    for (int i = 0; i < arrays; ++i) run.protect(field(i == 0 ? "a" : "b", levels.at(i)));
-    Values u = noise(2);
-    if (has_field) run.protect(field("u", u));
-    run.restore();
-    bool is_refused = false;
-    try {
-      for (int n = 0; n < 20; ++n) {
-        ++levels.at(n % 2)[7];
-        if (n >= 10) shift(u);
-        run.end_step();
-      }
-      run.finish();
-    } catch (const Error&) {
-      is_refused = true;
-    }
-    EXPECT_EQ(is_refused, arrays == 2 || !has_field) << arrays << has_field;
-  }
-}
-
-TEST(Items, ThatCalibrateFindsToBeOutputsMayChangeInEverySecondStep) {
+TEST(Items, ThatAreOutputsMayChangeInEverySecondStep) {
   const Folder folder;
   Values u = noise(0);
   Values image(u.size());
@@ -314,13 +211,7 @@ TEST(Items, ThatCalibrateFindsToBeOutputsMayChangeInEverySecondStep) {
   sbx::Run run(MPI_COMM_WORLD, options_in(folder, 20, 20));
   run.protect(field("u", u));
   run.protect(field("image", image));
-  run.restore();
-  run.calibrate({.step = step, .energy = [&] { return squares(u); }, .last_step = 20});
-  for (int n = 0; n < 20; ++n) {
-    step(n);
-    ASSERT_NO_THROW(run.end_step());
-  }
-  run.finish();
+  EXPECT_NO_THROW(run.solve({.step = step, .energy = [&] { return squares(u); }}));
 }
 
 TEST(Bytes, ResumeOnOtherBoxesOnlyIfTheyAreDeclared) {
@@ -339,15 +230,11 @@ TEST(Bytes, ResumeOnOtherBoxesOnlyIfTheyAreDeclared) {
       run.protect(moved);
       run.protect(bytes);
       try {
-        if (run.restore() == 0) {
-          image.back() = own;
-          run.end_step();
-        }
+        run.solve(untested(run, [&](std::int64_t) { image.back() = own; }));
       } catch (const Error& error) {
         EXPECT_THAT(error.what(), HasSubstr("had another box"));
         return true;
       }
-      run.finish();
       EXPECT_EQ(image.back(), own);
     }
     return false;
@@ -400,12 +287,10 @@ TEST(WavePair, ResumesInAMediumThatChangesWithTheStep) {
     Values c2_dt2(u.size(), 0.5);
     sbx::Run run(MPI_COMM_WORLD, options_in(folder, 6, 3));
     run.protect(WavePair<double>{"w", u, previous, kGrid, plane(), {1, 1, 1}, 1, c2_dt2});
-    EXPECT_EQ(run.restore(), last - 3);
-    for (int n = last - 3; n < last; ++n) {
-      std::ranges::fill(c2_dt2, 0.5 - 0.01 * n);
-      run.end_step();
-    }
-    run.finish();
+    const auto step = [&](std::int64_t n) {
+      std::ranges::fill(c2_dt2, 0.5 - 0.01 * static_cast<double>(n));
+    };
+    EXPECT_EQ(solve_to(last, run, untested(run, step)), last - 3);
   }
 }
 
@@ -428,43 +313,32 @@ double rounding_of_w(Loop loop, std::int64_t steps,
     run.protect(field("u", u));
     run.protect(field("w", w, Norm::absolute, 1e-2));
     run.no_inputs();
-    if (loop == Loop::held) run.begin({.step = step, .energy = energy});
-    if (loop != Loop::held) run.restore();
-    if (loop == Loop::calibrated)
-      run.calibrate({.step = step, .energy = energy, .last_step = steps});
-    if (start == 1) {
-      EXPECT_EQ(run.steps_done(), 2);
-      for (std::size_t i = 0; i < w.size(); ++i) saved[i] = std::abs(saved[i] - w[i]);
-      break;
-    }
-    for (int n = 0; n < 3; ++n) {
-      if (n == 2) saved = w;
-      if (loop == Loop::held) run.step();
-      if (loop == Loop::held) continue;
-      step(n);
-      run.end_step();
-    }
+    Solver solver =
+        loop == Loop::untested ? untested(run, step) : Solver{.step = step, .energy = energy};
+    solver.after_step = [&](std::int64_t done) {
+      if (done == 2) saved = w;
+    };
+    EXPECT_EQ(crash_after(start == 0 ? 3 : 0, run, solver), 2 * start);
+    for (std::size_t i = 0; start == 1 && i < w.size(); ++i) saved[i] = std::abs(saved[i] - w[i]);
   }
   return std::ranges::max(saved);
 }
 
 TEST(OwnBound, RoundsAFieldThatNoStepReads) {
-  for (const Loop loop : {Loop::held, Loop::calibrated}) {
-    const double error = rounding_of_w(loop, 60, [](auto) { return 0.0; });
-    EXPECT_GT(error, 1e-3);
-    EXPECT_LE(error, 1e-2);
-  }
+  const double error = rounding_of_w(Loop::solve, 60, [](auto) { return 0.0; });
+  EXPECT_GT(error, 1e-3);
+  EXPECT_LE(error, 1e-2);
 }
 
-TEST(OwnBound, NeverRoundsOneThatAStepReadsInALoopOfTheClients) {
-  for (const Loop loop : {Loop::calibrated, Loop::unchecked})
+TEST(OwnBound, NeverRoundsOneThatAStepReads) {
+  for (const Loop loop : {Loop::solve, Loop::untested})
     EXPECT_EQ(rounding_of_w(loop, 60, [](auto) { return 1.0; }), 0);
 }
 
 TEST(OwnBound, NeverRoundsOneThatIsReadSeldomOrLateOrInOtherUnits) {
-  EXPECT_EQ(rounding_of_w(Loop::held, 60, [](auto n) { return n % 4 == 0 ? 1.0 : 0.0; }), 0);
-  EXPECT_EQ(rounding_of_w(Loop::held, 600, [](auto n) { return n == 590 ? 1.0 : 0.0; }), 0);
-  EXPECT_EQ(rounding_of_w(Loop::held, 60, [](auto n) { return n == 50 ? 1e-20 : 0.0; }), 0);
+  EXPECT_EQ(rounding_of_w(Loop::solve, 60, [](auto n) { return n % 4 == 0 ? 1.0 : 0.0; }), 0);
+  EXPECT_EQ(rounding_of_w(Loop::solve, 600, [](auto n) { return n == 590 ? 1.0 : 0.0; }), 0);
+  EXPECT_EQ(rounding_of_w(Loop::solve, 60, [](auto n) { return n == 50 ? 1e-20 : 0.0; }), 0);
 }
 
 TEST(OwnBound, NeverRoundsAMapThatTheStepFillsWhereItIsZero) {
@@ -484,11 +358,10 @@ TEST(OwnBound, NeverRoundsAMapThatTheStepFillsWhereItIsZero) {
     run.protect(field("u", wave));
     run.protect(field("first", first, Norm::absolute, 1e-2));
     run.no_inputs();
-    ASSERT_EQ(run.begin({.advance = [&](auto /*no sources*/) { step(wave, first); },
-                         .energy = [&] { return squares(wave); }}),
-              2 * start);
-    EXPECT_EQ(first, truth);
-    step_to(run, 2 * start + 2);
+    const Solver solver{.advance = [&](auto /*no sources*/) { step(wave, first); },
+                        .energy = [&] { return squares(wave); },
+                        .before_steps = [&](std::int64_t) { EXPECT_EQ(first, truth); }};
+    ASSERT_EQ(crash_after(2 * start + 3, run, solver), 2 * start);
     for (int n = 0; n < 2; ++n) step(u, truth);
   }
 }
@@ -510,12 +383,13 @@ TEST(OwnBound, HoldsOverAllRestarts) {
     run.protect(field("u", wave));
     run.protect(field("image", image, Norm::absolute, kBound));
     run.no_inputs();
-    ASSERT_EQ(run.begin({.advance = [&](auto /*no sources*/) { step(wave, image); },
-                         .energy = [&] { return squares(wave); }}),
-              2 * start);
-    EXPECT_THAT(image, Pointwise(DoubleNear(kBound), truth));
-    EXPECT_EQ(image == truth, start == 0);
-    step_to(run, 2 * start + 2);
+    Solver solver{.advance = [&](auto /*no sources*/) { step(wave, image); },
+                  .energy = [&] { return squares(wave); }};
+    solver.before_steps = [&](std::int64_t) {
+      EXPECT_THAT(image, Pointwise(DoubleNear(kBound), truth));
+      EXPECT_EQ(image == truth, start == 0);
+    };
+    ASSERT_EQ(crash_after(2 * start + 3, run, solver), 2 * start);
     for (int n = 0; n < 2; ++n) step(u, truth);
   }
 }
@@ -537,10 +411,9 @@ double error_energy_of_a_restart(double background, const Options& options) {
     sbx::Run run(MPI_COMM_WORLD, options);
     run.protect(field("u", u, Norm::energy));
     run.no_inputs();
-    EXPECT_EQ(run.begin({.advance = [&](auto /*no sources*/) { shift(u); },
-                         .energy = [&] { return energy_of(u); }}),
-              20 * start);
-    if (start == 0) step_to(run, 20);
+    const Solver solver{.advance = [&](auto /*no sources*/) { shift(u); },
+                        .energy = [&] { return energy_of(u); }};
+    EXPECT_EQ(crash_after(start == 0 ? 21 : 0, run, solver), 20 * start);
   }
   std::ranges::transform(u, truth, u.begin(), std::minus{});
   return total(energy_of(u)) / total(energy_of(truth));
@@ -567,11 +440,12 @@ TEST(Restart, InTheVerdictIsRoundedAgainstTheLastStepsEnergy) {
       return energy();
     };
   });
-  solver.advance_to(kSteps - 1);
-  is_read = false;
-  solver.advance_to(kSteps);
-  EXPECT_TRUE(solver.run.statistics().lossy_checkpoints);
-  EXPECT_TRUE(is_read);
+  solver.after(kSteps - 1, 1, [&] { is_read = false; });
+  solver.after(kSteps, 1, [&] {
+    EXPECT_TRUE(solver.run.statistics().lossy_checkpoints);
+    EXPECT_TRUE(is_read);
+  });
+  solver.crash_after(kSteps);
 }
 
 TEST(Restart, DoesNotDependOnTheClientsArithmetic) {
@@ -588,17 +462,19 @@ TEST(Restart, DoesNotDependOnTheClientsArithmetic) {
         sbx::Run run(MPI_COMM_WORLD, options_in(folder, 40, 20));
         run.protect(field("u", u, Norm::energy));
         run.no_inputs();
-        run.begin({.advance = [&](auto /*no sources*/) { shift(u); },
-                   .energy =
-                       [&] {
-                         // It is to be the same in both modes.
-                         std::fesetround(FE_TONEAREST);
-                         const double energy = squares(u);
-                         std::fesetround(rounding);
-                         return energy;
-                       }});
-        if (start == 0) run.keep(field("tiny", tiny));
-        start == 0 ? step_to(run, 20) : run.recall(field("tiny", kept));
+        Solver solver{.advance = [&](auto /*no sources*/) { shift(u); },
+                      .energy =
+                          [&] {
+                            // It is to be the same in both modes.
+                            std::fesetround(FE_TONEAREST);
+                            const double energy = squares(u);
+                            std::fesetround(rounding);
+                            return energy;
+                          }};
+        solver.before_steps = [&](std::int64_t) {
+          start == 0 ? run.keep(field("tiny", tiny)) : run.recall(field("tiny", kept));
+        };
+        crash_after(start == 0 ? 21 : 0, run, solver);
       }
       std::fesetenv(FE_DFL_ENV);
     }
@@ -637,7 +513,6 @@ struct Spectral {
     auto spectrum = state;
     auto values = state;
     fft.backward(spectrum, values);
-    run.end_step();
   }
 
   sbx::Run run;
@@ -655,9 +530,7 @@ TEST(SpectrumAsABox, ResumesOnlyWhereTheRanksHoldTheSameWavenumbers) {
                                      as_reals(solver.state),
                                      {1, 1, 3 * size},
                                      {{0, 0, world_rank() * size}, {1, 1, size}}});
-    solver.run.restore();
-    solver.step();
-    solver.run.finish();
+    one_more_step(solver.run, [&] { solver.step(); });
   };
   start(0);
   EXPECT_THAT([&] { start(1); },
@@ -671,15 +544,16 @@ TEST(SpectrumAsABox, OnTheFftsOwnBoxesIsKnownByItsValues) {
     Spectral solver(folder, axis);
     solver.run.protect(Field<double>{"psi", as_reals(solver.state), as_reals(Spectral::kCube),
                                      as_reals(solver.box)});
-    if (solver.run.restore() == 0) solver.scramble();
-    auto derivative = solver.state;
-    auto values = solver.state;
-    // So a transform has taken it as a field, before it becomes a spectrum.
-    if (axis == 0) solver.fft.forward(solver.state, values);
-    for (double k = 0; Complex & mode : derivative) mode *= Complex(0, ++k);
-    solver.fft.backward(derivative, values);
-    solver.run.end_step();
-    solver.run.finish();
+    const auto step = [&](std::int64_t n) {
+      if (n == 0) solver.scramble();
+      auto derivative = solver.state;
+      auto values = solver.state;
+      // So a transform has taken it as a field, before it becomes a spectrum.
+      if (axis == 0) solver.fft.forward(solver.state, values);
+      for (double k = 0; Complex & mode : derivative) mode *= Complex(0, ++k);
+      solver.fft.backward(derivative, values);
+    };
+    solve_to(0, solver.run, untested(solver.run, step));
   };
   start(0);
   EXPECT_THAT([&] { start(1); }, ThrowsMessage<Error>(HasSubstr("psi is a spectrum")));
@@ -694,11 +568,8 @@ TEST(FieldOfASpectrumsSize, ThatIsFlatResumesIfItIsTheOneTransformed) {
                                      as_reals(solver.state),
                                      {1, 1, 3 * size},
                                      {{0, 0, world_rank() * size}, {1, 1, size}}});
-    EXPECT_EQ(solver.run.restore(), axis);
     auto spectrum = solver.state;
-    solver.fft.forward(solver.state, spectrum);
-    solver.run.end_step();
-    solver.run.finish();
+    EXPECT_EQ(one_more_step(solver.run, [&] { solver.fft.forward(solver.state, spectrum); }), axis);
   }
 }
 
@@ -710,11 +581,11 @@ TEST(FieldOfASpectrumsSize, ThatHasMovedLeavesItsMemoryToASpectrum) {
     std::span values = as_reals(first);
     solver.run.protect(
         Field<double>{"psi", follow(values), as_reals(Spectral::kCube), as_reals(solver.box)});
-    EXPECT_EQ(solver.run.restore(), axis);
-    values = as_reals(solver.state);
-    solver.fft.forward(solver.state, first);
-    solver.run.end_step();
-    solver.run.finish();
+    const auto step = [&] {
+      values = as_reals(solver.state);
+      solver.fft.forward(solver.state, first);
+    };
+    EXPECT_EQ(one_more_step(solver.run, step), axis);
   }
 }
 
@@ -725,14 +596,14 @@ TEST(Spectrum, ThatIsDamagedOnItsWayToAStoreOrBackHaltsTheRun) {
   {
     Spectral solver(folder, 0);
     solver.run.protect(solver.fft.as_field("psi", solver.state));
-    solver.run.restore();
-    damage();
-    EXPECT_THAT([&] { solver.run.end_step(); }, halts);
+    EXPECT_THAT([&] { one_more_step(solver.run, damage); }, halts);
   }
   Spectral solver(folder, 0);
-  solver.run.restore();
-  damage();
-  EXPECT_THAT([&] { solver.run.keep(solver.fft.as_field("psi", solver.state)); }, halts);
+  const auto keep = [&] {
+    damage();
+    solver.run.keep(solver.fft.as_field("psi", solver.state));
+  };
+  EXPECT_THAT([&] { one_more_step(solver.run, keep); }, halts);
 }
 
 }  // namespace

@@ -10,8 +10,6 @@
 namespace sbx::test {
 namespace {
 
-using testing::HasSubstr;
-using testing::ThrowsMessage;
 using Tier = Verdict::Tier;
 
 constexpr std::int64_t kSteps = 100;
@@ -23,10 +21,8 @@ class Stored : public testing::TestWithParam<std::int64_t> {
     // Only a checkpoint on the way is rounded.
     Options saving = options;
     saving.checkpoint.every_steps = 20;
-    Oscillators(saving).advance_to(21);
-    Oscillators run(options);
-    run.advance_to(GetParam());
-    run.run.finish();
+    Oscillators(saving).crash_after(21);
+    Oscillators(options).solve_to(GetParam());
   }
 
   /// Returns the steps that it gave up. It adds none to a result that will not count.
@@ -37,6 +33,13 @@ class Stored : public testing::TestWithParam<std::int64_t> {
     run.solve();
     error = run.error_against(exact);
     return run.run.statistics().steps_given_up;
+  }
+
+  /// As the next start has them before its first step.
+  [[nodiscard]] Statistics restored_statistics() const {
+    Oscillators run(options);
+    run.restore_only();
+    return run.run.statistics();
   }
 
   Folder folder;
@@ -61,7 +64,7 @@ TEST_P(Stored, LossyStepsAreTakenAgainForAnExactRun) {
   EXPECT_EQ(resume(), GetParam());
   EXPECT_EQ(error, 0);
   EXPECT_EQ(resume(), GetParam());
-  EXPECT_EQ(Oscillators(options).run.statistics().why_exact, "that was asked for");
+  EXPECT_EQ(restored_statistics().why_exact, "that was asked for");
 }
 
 TEST_P(Stored, LossyStepsAreTakenAgainForALowerTolerance) {
@@ -86,7 +89,7 @@ TEST_P(Stored, ARestartIsHeldToTheCheckpointTolerance) {
 TEST_P(Stored, AVerdictServesOnlyItsToleranceOrAHigherOne) {
   const auto tier_at = [&](double tolerance) {
     options.tolerance = tolerance;
-    return Oscillators(options).run.statistics().verdict.tier;
+    return restored_statistics().verdict.tier;
   };
   EXPECT_EQ(tier_at(1e-3), Tier::balanced);
   EXPECT_EQ(tier_at(2e-3), Tier::balanced);
@@ -101,18 +104,18 @@ TEST(Results, WhoseLastStepsKeptMoreAreGoneBackTo) {
                   .compress = Compress::always,
                   .checkpoint = {.folder = folder.path, .every_steps = 20},
                   .progress = nullptr};
-  Oscillators(options).advance_to(21);
+  Oscillators(options).crash_after(21);
   options.checkpoint.results = "snapshots";
   Oscillators(options).solve();
   Options mistyped = options;
   mistyped.tolerance = 1e-9;
   {
     Oscillators run(mistyped);
-    ASSERT_FALSE(run.run.audit());
-    run.advance_to(21);
+    run.after(21, 2, [&] { crash(run.run); });
+    ASSERT_THROW(run.solve(), Crash);
   }
   Oscillators run(options);
-  EXPECT_EQ(run.run.steps_done(), kSteps);
+  EXPECT_EQ(run.restore_only(), kSteps);
   EXPECT_EQ(run.run.statistics().steps_given_up, 0);
 }
 
@@ -164,9 +167,34 @@ TEST(Readers, StartOverWithTheRunThatTheyRead) {
   EXPECT_EQ(migrate(Compress::off), 0);
 }
 
-TEST(Fields, ThatWereRoundedServeNoTighterBound) {
+TEST(Readers, StartOverIfTheRunThatTheyReadHasANewStore) {
   const Folder folder;
-  const auto resume = [&](Norm norm, double bound, Compress compress = Compress::automatic) {
+  const auto in = [&](const char* name, Compress compress) {
+    return Options{
+        .steps = kSteps, .compress = compress, .checkpoint = {.folder = folder.path / name}};
+  };
+  double value = 1;
+  const Field<double> frame{
+      "frame", std::span(&value, 1), {3, 1, 1}, {{world_rank(), 0, 0}, {1, 1, 1}}};
+  for (const std::int64_t given_up : {std::int64_t{0}, kSteps}) {
+    {
+      Oscillators forward(in("forward", Compress::always));
+      forward.solve();
+      forward.run.keep(frame);
+      Oscillators backward(in("backward", Compress::off));
+      backward.solver.after_step = [&](std::int64_t) { forward.run.recall(frame); };
+      backward.solve();
+      EXPECT_EQ(backward.run.statistics().steps_given_up, given_up);
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (world_rank() == 0) std::filesystem::remove_all(folder.path / "forward");
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+}
+
+TEST(Fields, ThatWereRoundedServeNoTighterBound) {
+  const auto start = [](const Folder& folder, bool crashes, Norm norm, double bound,
+                        Compress compress) {
     std::vector<double> image(1024);
     for (std::size_t i = 0; i < image.size(); ++i) image[i] = std::sin(static_cast<double>(i * i));
     sbx::Run run(MPI_COMM_WORLD,
@@ -181,23 +209,26 @@ TEST(Fields, ThatWereRoundedServeNoTighterBound) {
                               .box = {{world_rank(), 0, 0}, {1, 32, 32}},
                               .norm = norm,
                               .bound = bound});
-    // It does not finish, which would save the image losslessly.
-    if (run.restore() > 0) return;
     const auto step = [&](std::int64_t) {
-      for (std::size_t i = 0; i < u.size(); ++i) image[i] += u[i] = -u[i];
+      for (std::size_t i = 0; i < u.size(); ++i) image[i] += (u[i] = -u[i]) / 2;
     };
     const auto energy = [&] { return std::inner_product(u.begin(), u.end(), u.begin(), 0.0); };
-    run.calibrate({.step = step, .energy = energy, .last_step = 40});
-    run.end_step();
-    run.end_step();
+    const Solver solver{.step = step, .energy = energy};
+    run.no_inputs();
+    // To finish would save the image losslessly.
+    EXPECT_EQ(crashes ? crash_after(2, run, solver) : solve_all(run, solver), crashes ? 0 : 1);
+    return run.statistics().steps_given_up;
   };
-  for (const double bound : {1e-2, 1e-2, 1e-1}) resume(Norm::l2, bound);
-  const auto refused = ThrowsMessage<Error>(HasSubstr("with the earlier settings"));
-  EXPECT_THAT([&] { resume(Norm::l2, 1e-3); }, refused);
-  EXPECT_THAT([&] { resume(Norm::absolute, 1e-2); }, refused);
-  EXPECT_THAT([&] { resume(Norm::lossless, 0); }, refused);
-  EXPECT_THAT([&] { resume(Norm::l2, 1e-2, Compress::off); }, refused);
-  resume(Norm::l2, 1e-2);
+  const auto given_up_at = [&](Norm norm, double bound, Compress compress = Compress::automatic) {
+    const Folder folder;
+    start(folder, true, Norm::l2, 1e-2, Compress::automatic);
+    return start(folder, false, norm, bound, compress);
+  };
+  for (const double bound : {1e-2, 1e-1}) EXPECT_EQ(given_up_at(Norm::l2, bound), 0);
+  EXPECT_GT(given_up_at(Norm::l2, 1e-3), 0);
+  EXPECT_GT(given_up_at(Norm::absolute, 1e-2), 0);
+  EXPECT_GT(given_up_at(Norm::lossless, 0), 0);
+  EXPECT_GT(given_up_at(Norm::l2, 1e-2, Compress::off), 0);
 }
 
 }  // namespace

@@ -1,10 +1,11 @@
-// What a loop on end_step stores between its steps is in the right checkpoint, and stays readable.
+// What a run stores between its steps is in the right checkpoint, and stays readable.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <csignal>
 
 #include "membrane.hpp"
+#include "starts.hpp"
 
 namespace sbx::test {
 namespace {
@@ -20,15 +21,13 @@ auto exits_with(Exit exit) { return testing::Throws<Error>(testing::Property(&Er
 
 /// Its state is the number of steps done.
 struct Counter {
-  using Hook = std::function<void()>;
-
   explicit Counter(const Folder& folder, std::int64_t every_steps = 10)
       : run(MPI_COMM_WORLD,
             {.steps = kSteps,
              .checkpoint = {.folder = folder.path, .fingerprint = "n", .every_steps = every_steps},
              .progress = nullptr}) {
     run.protect(field("count", count));
-    n = run.restore();
+    solver = untested(run, [this](std::int64_t n) { count[0] = static_cast<double>(n + 1); });
   }
 
   Field<double> field(const std::string& name, std::span<double> values) const {
@@ -42,116 +41,92 @@ struct Counter {
     return value;
   }
 
-  void step() {
-    count[0] = static_cast<double>(++n);
-    run.end_step();
-  }
-  void step_to(std::int64_t last) {
-    while (n < last) step();
-  }
-  /// Repeats a loop's body, and asks for a stop after the first.
-  void stop_in(const Hook& body) const {
-    const auto loop = [&] {
-      body();
-      std::raise(SIGTERM);
-      while (n < kSteps) body();
-    };
-    EXPECT_THAT(loop, exits_with(Exit::run_again));
-  }
-
   Index3 grid{3, 1, 1};
   Box box{{world_rank(), 0, 0}, {1, 1, 1}};
   std::array<double, 1> count{};
   sbx::Run run;
-  std::int64_t n = 0;
+  Solver solver;
 };
 
-TEST(AfterEndStep, TheFirstKeepOfAStartIsInTheCheckpointOfItsStep) {
+TEST(AfterStep, TheFirstKeepOfAStartIsInTheCheckpointOfItsStep) {
   const Folder folder;
   {
     Counter counter(folder);
-    counter.step_to(10);
-    counter.keep("first", 7);
-    counter.step_to(13);
+    counter.solver.after_step = [&](std::int64_t n) {
+      if (n == 10) counter.keep("first", 7);
+    };
+    crash_after(13, counter.run, counter.solver);
   }
   Counter counter(folder);
-  EXPECT_EQ(counter.n, 10);
-  EXPECT_EQ(counter.recall("first"), 7);
+  counter.solver.before_steps = [&](std::int64_t) { EXPECT_EQ(counter.recall("first"), 7); };
+  EXPECT_EQ(restore_only(counter.run, counter.solver), 10);
 }
 
-TEST(AfterEndStep, AStopWaitsForTheFirstKeep) {
+TEST(AfterStep, AStopWaitsForTheKeepOfItsStep) {
   const Folder folder;
   {
     Counter counter(folder, 1000);
-    counter.stop_in([&] {
-      const bool is_saved = counter.run.wants_energy() && counter.n > 0;
-      counter.step();
-      if (is_saved) counter.keep("first", counter.count[0]);
-    });
+    counter.solver.after_step = [&](std::int64_t n) {
+      if (n == 1) std::raise(SIGTERM);
+      counter.keep("last", counter.count[0]);
+    };
+    EXPECT_THAT([&] { counter.run.solve(counter.solver); }, exits_with(Exit::run_again));
   }
   Counter counter(folder, 1000);
-  EXPECT_GT(counter.n, 0);
-  EXPECT_EQ(counter.recall("first"), counter.n);
+  counter.solver.before_steps = [&](std::int64_t n) { EXPECT_EQ(counter.recall("last"), n); };
+  EXPECT_GT(restore_only(counter.run, counter.solver), 0);
 }
 
-TEST(AfterEndStep, AReadLosesNoLaterResultAndNoFrameThatIsReadAgain) {
+TEST(AfterStep, AReadLosesNoLaterResultAndNoFrameThatIsReadAgain) {
   const Folder folder;
   {
     Counter counter(folder);
     auto frames = counter.series();
-    counter.keep("model", 3);
-    frames.append(0, counter.count);
-    while (counter.n < 12) {
-      counter.step();
+    counter.solver.before_steps = [&](std::int64_t) {
+      counter.keep("model", 3);
+      frames.append(0, counter.count);
+    };
+    counter.solver.after_step = [&](std::int64_t n) {
       std::array<double, 1> last{};
-      frames.read(counter.n - 1, last);
-      frames.erase(0, counter.n - 1);
-      frames.append(counter.n, counter.count);
+      frames.read(n - 1, last);
+      frames.erase(0, n - 1);
+      frames.append(n, counter.count);
       counter.keep("scaled", counter.recall("model") * counter.count[0]);
-    }
+    };
+    crash_after(12, counter.run, counter.solver);
   }
   Counter counter(folder);
   auto frames = counter.series();
-  EXPECT_EQ(counter.recall("scaled"), 30);
-  ASSERT_THAT(frames.steps(), ElementsAre(9, 10));
-  for (const std::int64_t step : frames.steps()) {
+  counter.solver.before_steps = [&](std::int64_t) {
+    EXPECT_EQ(counter.recall("scaled"), 30);
+    ASSERT_THAT(frames.steps(), ElementsAre(10));
     std::array<double, 1> frame{};
-    frames.read(step, frame);
-    EXPECT_EQ(frame[0], step);
-  }
+    frames.read(10, frame);
+    EXPECT_EQ(frame[0], 10);
+  };
+  EXPECT_EQ(restore_only(counter.run, counter.solver), 10);
 }
 
-TEST(AfterEndStep, AnUpdateAtTheTopOfTheLoopIsMadeOnceInEachStep) {
+TEST(AfterStep, AnUpdateIsMadeOnceInEachStep) {
   const Folder folder;
   for (const std::int64_t last : {15, 25}) {
     Counter counter(folder);
-    if (counter.n == 0) counter.keep("sum", 0);
-    while (counter.n < last) {
+    counter.solver.before_steps = [&](std::int64_t n) {
+      if (n == 0) counter.keep("sum", 0);
+    };
+    counter.solver.after_step = [&](std::int64_t n) {
       counter.keep("sum", counter.recall("sum") + 1);
-      counter.step();
-    }
-    EXPECT_EQ(counter.recall("sum"), last);
+      EXPECT_EQ(counter.recall("sum"), n);
+    };
+    EXPECT_EQ(crash_after(last, counter.run, counter.solver), last == 15 ? 0 : 10);
   }
 }
 
-TEST(AfterEndStep, AnUpdateThatCouldBelongToEitherStepIsRefused) {
-  const Folder folder;
-  Counter counter(folder);
-  counter.keep("sum", 0);
-  counter.step_to(10);
-  EXPECT_THAT([&] { counter.keep("sum", counter.recall("sum") + 1); },
-              ThrowsMessage<Error>(HasSubstr("just before end_step")));
-}
-
-TEST(AfterEndStep, WaitingForResultsSkipsNoSave) {
+TEST(AfterStep, WaitingForResultsSkipsNoSave) {
   const Folder folder;
   Counter counter(folder, 1);
-  for (int step = 1; step <= 6; ++step) {
-    counter.step();
-    // This waits for the saves that have begun, as a long step would.
-    EXPECT_THAT([&] { counter.recall("nothing"); }, exits_with(Exit::bad_input));
-  }
-  counter.run.finish();
+  counter.solver.after_step = [&](std::int64_t) { await_saves(counter.run); };
+  solve_to(6, counter.run, counter.solver);
   EXPECT_EQ(counter.run.statistics().checkpoints_saved, 7);
 }
 
@@ -167,13 +142,15 @@ std::vector<fs::path> old_copies(const Folder& folder) {
 /// Keeps an array, damages that many of its three copies, and ends the run with no other save.
 void finish_after_rot(const Folder& folder, std::size_t damaged) {
   Counter counter(folder, 1000);
-  counter.step_to(3);
-  counter.keep("image", 5);
-  counter.step_to(5);
-  EXPECT_EQ(counter.recall("image"), 5);
-  const auto copies = world_rank() == 0 ? old_copies(folder) : std::vector<fs::path>();
-  for (std::size_t i = 0; i < std::min(damaged, copies.size()); ++i) fs::resize_file(copies[i], 9);
-  counter.run.finish();
+  counter.solver.after_step = [&](std::int64_t n) {
+    if (n == 3) counter.keep("image", 5);
+    if (n < 5) return;
+    EXPECT_EQ(counter.recall("image"), 5);
+    const auto copies = world_rank() == 0 ? old_copies(folder) : std::vector<fs::path>();
+    for (std::size_t i = 0; i < std::min(damaged, copies.size()); ++i)
+      fs::resize_file(copies[i], 9);
+  };
+  solve_to(5, counter.run, counter.solver);
 }
 
 TEST(Rot, TheEndOfARunMendsIt) {

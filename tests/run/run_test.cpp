@@ -59,8 +59,10 @@ TEST(Run, ThatOneRankLeavesByAnErrorEndsOnTheOthers) {
   std::string said;
   try {
     Oscillators run(raw);
-    MPI_Barrier(MPI_COMM_WORLD);
-    if (rank == 1) throw Error(Exit::bad_input, "its own");
+    run.solver.before_steps = [=](std::int64_t) {
+      MPI_Barrier(MPI_COMM_WORLD);
+      if (rank == 1) throw Error(Exit::bad_input, "its own");
+    };
     run.solve();
   } catch (const Error& error) {
     said = error.what();
@@ -71,25 +73,14 @@ TEST(Run, ThatOneRankLeavesByAnErrorEndsOnTheOthers) {
 
 TEST(Run, RefusesAChangeBetweenTwoSteps) {
   Oscillators run(lossy);
-  run.advance_to(3);
-  EXPECT_THAT(
-      [&] {
-        for (int step = 4; step < 20; ++step) {
-          run.nudge();
-          run.advance_to(step);
-        }
-      },
-      ThrowsMessage<Error>(HasSubstr("between two steps")));
+  run.after(3, 1, [&] { run.nudge(); });
+  EXPECT_THAT([&] { run.solve(); }, ThrowsMessage<Error>(HasSubstr("between two steps")));
 }
 
-TEST(Run, TakesOneFormOfStepAndOneKindOfLoop) {
+TEST(Run, TakesOneFormOfStep) {
   const Solver both{.advance = [](auto) {}, .step = [](auto) {}, .energy = [] { return 0; }};
   EXPECT_THAT([&] { sbx::Run(MPI_COMM_WORLD, lossy).solve(both); },
               ThrowsMessage<Error>(HasSubstr("not both")));
-  EXPECT_THAT([] { sbx::Run(MPI_COMM_WORLD, lossy).step(); },
-              ThrowsMessage<Error>(HasSubstr("after begin")));
-  EXPECT_THAT([] { Oscillators(lossy).run.end_step(); },
-              ThrowsMessage<Error>(HasSubstr("do not call end_step")));
 }
 
 TEST(Run, RefusesOptionsThatMakeNoSense) {
@@ -125,53 +116,30 @@ TEST(Run, RefusesAWavePairWithoutItsSpeedsEvenWithNoStore) {
   EXPECT_THAT([&] { sbx::Run(MPI_COMM_WORLD, lossy).protect(pair); }, throws(Exit::bad_input));
 }
 
-/// A uniform field that swings, with two time levels on each rank.
+/// A uniform field, with two time levels on each rank.
 struct Pendulums {
   explicit Pendulums(sbx::Run& run) {
     int rank = 0;
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     run.protect(
         WavePair<double>{"wave", a, b, {3, 8, 8}, {{rank, 0, 0}, {1, 8, 8}}, {1, 1, 1}, 1, c2_dt2});
-    run.restore();
-  }
-  void step_by_swapping() {
-    for (std::size_t i = 0; i < a.size(); ++i) u_previous[i] = 1.9 * u[i] - u_previous[i];
-    std::swap(u, u_previous);
-  }
-  void step_in_place() {
-    for (std::size_t i = 0; i < a.size(); ++i) b[i] = std::exchange(a[i], 1.9 * a[i] - b[i]);
   }
 
   std::vector<double> a = std::vector(64, 1.0), b = a, c2_dt2 = a;
-  std::span<double> u = a, u_previous = b;
 };
-
-TEST(Run, RefusesASolverThatSwapsItsTimeLevels) {
-  sbx::Run run(MPI_COMM_WORLD, raw);
-  Pendulums solver(run);
-  for (int step = 0; step < 110; ++step) {
-    solver.step_in_place();
-    run.end_step();
-  }
-  const auto swap_for = [&](int count) {
-    for (int step = 0; step < count; ++step) {
-      solver.step_by_swapping();
-      run.end_step();
-    }
-  };
-  EXPECT_NO_THROW(swap_for(2)) << "once may be a crest";
-  EXPECT_THAT([&] { swap_for(20); }, ThrowsMessage<Error>(HasSubstr("swaps or rebinds")));
-}
 
 TEST(Run, LeavesTheStateAsItWasByItsChecks) {
   Oscillators run(lossy);
+  run.restore_only();
   EXPECT_EQ(run.error_against(Oscillators(raw)), 0);
 }
 
 TEST(Run, GoesLosslessWhenErrorsGrowByThemselves) {
   const Physics unstable{.gain = 1.02};
   Oscillators run(lossy, unstable);
-  EXPECT_THAT(run.run.statistics().why_exact, HasSubstr("errors gain energy"));
+  run.solver.before_steps = [&](std::int64_t) {
+    EXPECT_THAT(run.run.statistics().why_exact, HasSubstr("errors gain energy"));
+  };
   EXPECT_EQ(final_error(run, unstable), 0);
   EXPECT_EQ(run.run.statistics().steps_given_up, 0);
 }
@@ -195,28 +163,26 @@ TEST_F(Checkpoints, AreRefusedToALoopWhoseStepChangesTheProtectedBytes) {
   std::size_t clock = 0;
   run.protect(Bytes{"clock", [&] { return std::vector<std::byte>(clock); }, [](auto) {}});
   const Pendulums solver(run);
-  const Experiment experiment{
+  const Solver given{
       .step = [&](std::int64_t) { ++clock; }, .energy = [] { return 1; }, .last_step = 20};
-  EXPECT_THAT([&] { run.calibrate(experiment); }, ThrowsMessage<Error>(HasSubstr("changed clock")));
+  EXPECT_THAT([&] { run.solve(given); }, ThrowsMessage<Error>(HasSubstr("changed clock")));
 }
 
 TEST_F(Checkpoints, AreRefusedToALoopWhoseStateIsNotAllProtected) {
   sbx::Run run(MPI_COMM_WORLD, options);
   Pendulums solver(run);
   double forgotten = 0;
-  const Experiment experiment{.step = [&](std::int64_t) { solver.a[0] += ++forgotten; },
-                              .energy = [&] { return solver.a[0] * solver.a[0]; },
-                              .last_step = 20};
-  EXPECT_THAT([&] { run.calibrate(experiment); }, ThrowsMessage<Error>(HasSubstr("two results")));
+  const Solver given{.step = [&](std::int64_t) { solver.a[0] += ++forgotten; },
+                     .energy = [&] { return solver.a[0] * solver.a[0]; },
+                     .last_step = 20};
+  EXPECT_THAT([&] { run.solve(given); }, ThrowsMessage<Error>(HasSubstr("two results")));
 }
 
 TEST_F(Checkpoints, ChangeNoBit) {
   Oscillators plain(lossy);
   Oscillators saving(options);
-  plain.advance_to(steps);
-  saving.advance_to(steps);
-  saving.run.end_here();
-  saving.run.finish();
+  plain.solve();
+  saving.solve();
   EXPECT_EQ(saving.error_against(plain), 0);
 }
 
@@ -224,18 +190,20 @@ TEST_F(Checkpoints, ResumeASecondPassAtItsOwnStepAndTolerance) {
   // What an error that grows evenly to 1e-4 adds up to, at an energy of `points / 2`.
   constexpr double bearable = 1e-8 * Oscillators::points / 2 * steps / 2;
   options.checkpoint.every_steps = steps + 30;
+  Oscillators content(lossy);
+  content.solver.bearable = [] { return 200 * bearable; };
+  content.solve();
+  EXPECT_EQ(content.run.statistics().steps_given_up, 0);
   {
     Oscillators run(options);
-    run.advance_to(steps);
-    EXPECT_TRUE(run.run.audit(200 * bearable));
-    ASSERT_FALSE(run.run.audit(bearable));
-    run.advance_to(31);  // To finish would save it losslessly.
+    run.solver.bearable = [] { return bearable; };
+    run.after(31, 2, [&] { crash(run.run); });  // To finish would save it losslessly.
+    ASSERT_THROW(run.solve(), Crash);
   }
   Oscillators run(options);
-  ASSERT_EQ(run.run.steps_done(), 30);
-  run.advance_to(steps);
-  EXPECT_TRUE(run.run.audit(bearable));
+  run.solver.bearable = [] { return bearable; };
   EXPECT_THAT(final_error(run), DoubleNear(0.84e-4, 0.15e-4));
+  EXPECT_EQ(run.begun_at, 30);
   EXPECT_EQ(run.run.statistics().steps_given_up, steps);
 }
 
@@ -243,15 +211,13 @@ TEST_F(Checkpoints, AStopInASecondPassNamesThatPassesStep) {
   std::string said;
   try {
     Oscillators run(options);
-    run.advance_to(steps);
-    ASSERT_FALSE(run.run.audit(1e-9));
-    run.advance_to(5);
-    std::raise(SIGUSR1);
-    run.advance_to(steps);
+    run.solver.bearable = [] { return 1e-9; };
+    run.after(5, 2, [] { std::raise(SIGUSR1); });
+    run.solve();
   } catch (const Error& error) {
     said = error.what();
   }
-  const auto step = Oscillators(options).run.steps_done();
+  const auto step = Oscillators(options).restore_only();
   EXPECT_THAT(said, HasSubstr("with step " + std::to_string(step) + " saved"));
 }
 
@@ -259,8 +225,7 @@ TEST_F(Checkpoints, WorkAfterTheEndCanHeedAStop) {
   std::optional<Exit> exit;
   try {
     Oscillators run(options);
-    run.advance_to(steps);
-    run.run.finish();
+    run.solve();
     EXPECT_NO_THROW(run.run.heed_stop());
     std::raise(SIGUSR1);
     run.run.heed_stop();
@@ -268,16 +233,16 @@ TEST_F(Checkpoints, WorkAfterTheEndCanHeedAStop) {
     exit = error.exit();
   }
   EXPECT_EQ(exit, Exit::run_again);
-  EXPECT_EQ(Oscillators(options).run.steps_done(), steps);
+  EXPECT_EQ(Oscillators(options).restore_only(), steps);
 }
 
 TEST_F(Checkpoints, CarryTheLedgerThroughThirtyRestarts) {
   options.checkpoint.every_steps = 3;
   for (std::int64_t last = 3; last <= 90; last += 3) {
     Oscillators run(options);
-    ASSERT_EQ(run.run.steps_done(), last - 3);
     // It does not finish, which would save it losslessly.
-    run.advance_to(last + 1);
+    run.crash_after(last + 1);
+    ASSERT_EQ(run.begun_at, last - 3);
   }
   Oscillators run(options);
   const double error = final_error(run);

@@ -18,8 +18,8 @@ struct Client {
   bool right = true;   ///< So that it must not be refused.
 };
 
-bool driven(const Traits& traits) {
-  return traits.loop == Loop::solve || traits.loop == Loop::held;
+bool may_lose(const Traits& traits) {
+  return traits.loop == Loop::solve || traits.loop == Loop::busy_output;
 }
 
 void draw_physics(Dice& dice, Client& client) {
@@ -36,7 +36,7 @@ void draw_physics(Dice& dice, Client& client) {
   if (dice.chance(0.3)) traits.buffers = Buffers::followed;
   traits.tracks_peak = dice.chance(0.1);
   traits.protects_model = dice.chance(0.1);
-  traits.loop = dice.chance(0.5) ? Loop::solve : Loop::held;
+  traits.loop = dice.chance(0.5) ? Loop::solve : Loop::busy_output;
   traits.form = static_cast<Form>(dice.below(3));
   if (dice.chance(0.2)) traits.report_unit = dice.scale(1e-4, 1e4);
   if (dice.chance(0.3)) traits.weight_unit = dice.scale(1e-4, 1e4);
@@ -69,13 +69,15 @@ void draw_trouble(Dice& dice, Client& client) {
     };
   }
   if (!traits.own_bound && strikes(client.linear)) {
-    traits.loop = std::array{Loop::calibrated, Loop::calibrated_to_the_end, Loop::unchecked}.at(
-        dice.below(3));
+    traits.loop = dice.below(3) < 2 ? Loop::no_energy : Loop::untested;
   }
-  if (traits.loop != Loop::unchecked && strikes(client.right)) traits.memory = Memory::forgotten;
+  if (traits.loop != Loop::untested && strikes(client.right)) traits.memory = Memory::forgotten;
   if (strikes(client.right)) traits.buffers = Buffers::swapped;
-  if (traits.loop != Loop::unchecked && strikes(client.right)) traits.own_clock = true;
-  if (!driven(traits) && strikes(client.right)) traits.reports = Reports::only_rank_0;
+  if (traits.loop != Loop::untested && strikes(client.right)) traits.own_clock = true;
+  if (!may_lose(traits) && strikes(client.right)) traits.reports = Reports::only_rank_0;
+  // Only test steps can find state that is not protected.
+  if (traits.loop == Loop::untested && traits.buffers == Buffers::swapped)
+    traits.loop = Loop::no_energy;
   // This form alone cannot see the time.
   const bool timed = traits.time_step || traits.filter_every > 0;
   if (timed && traits.form == Form::amplitudes) traits.form = Form::time_as_amplitude;
@@ -93,7 +95,7 @@ Client draw(unsigned seed) {
                     .compress = Compress::always,
                     .progress = nullptr};
   client.options.checkpoint.tolerance = client.options.tolerance;
-  if (!driven(client.traits)) client.options.checkpoint.fingerprint = "one problem";
+  if (!may_lose(client.traits)) client.options.checkpoint.fingerprint = "one problem";
   for (std::int64_t stop = 0; dice.chance(0.5) && stop < client.traits.steps;) {
     stop = std::min(stop + dice.count(1, 700), client.traits.steps);
     client.stops.push_back(stop);

@@ -71,16 +71,11 @@ std::optional<Statistics> Shot<T>::start(Ending ending) {
     if (done % stride == 0 || done == last) record(done, scheme.fields);
     if (done == ending.at && ending.kind == Ending::Kind::request)
       std::ignore = std::raise(SIGUSR1);
+    if (script_.busy_output) scheme.look(script_.look_unit);
   };
 
   try {
-    if (script_.held) {
-      run.begin(solver);
-      while (run.step()) scheme.look(script_.look_unit);
-      run.finish();
-    } else {
-      run.solve(solver);
-    }
+    run.solve(solver);
   } catch (const Crash&) {
     return {};
   } catch (const Error& error) {

@@ -29,7 +29,7 @@ struct Script {
   bool hums = false;        ///< The source goes on to the end.
   std::int64_t encore = 0;  ///< The step from which the source fires again, this much louder:
   double encore_gain = 0;
-  bool held = false;  ///< The client holds the loop, and uses the plans between its steps.
+  bool busy_output = false;  ///< `after_step` uses the plans.
   bool reports = false;
 
   bool numbered = false;  ///< Gives a `step(n)`, which the rest needs.

@@ -9,6 +9,7 @@
 #include "membrane.hpp"
 #include "sbx/fft.hpp"
 #include "sbx/job.hpp"
+#include "starts.hpp"
 
 namespace sbx::test {
 namespace {
@@ -116,11 +117,8 @@ TEST(SpectrumAsABox, IsRefusedOnOtherRanks) {
                                      .values = as_reals(solver.spectrum),
                                      .grid = {1, 1, 2 * volume(kGrid)},
                                      .box = {{0, 0, end - size}, {1, 1, size}}});
-    solver.run.restore();
     std::vector<Complex> field(volume(solver.box.extent));
-    solver.fft.backward(solver.spectrum, field);
-    solver.run.end_step();
-    solver.run.finish();
+    one_more_step(solver.run, [&] { solver.fft.backward(solver.spectrum, field); });
   };
   on_first_ranks(4, start);
   on_first_ranks(4, start);

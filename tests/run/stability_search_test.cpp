@@ -71,7 +71,7 @@ void draw_habits(Dice& dice, Client& client) {
   Script& script = client.script;
   script.amplitude = dice.scale(1e-6, 1e6);
   script.hums = dice.chance(0.3);
-  script.held = dice.chance(0.3);
+  script.busy_output = dice.chance(0.3);
   script.look_unit = dice.scale(1e-4, 1e4);
   script.numbered = dice.chance(0.5);
   if (!script.numbered) return;
@@ -150,9 +150,9 @@ std::string describe(const Client& client) {
        << ", sponge " << m.sponge << ", cpml " << m.cpml << ", Q " << m.quality << ", gain "
        << m.gain << ", lane " << m.lane_gain << ", drag " << m.drag << ", water " << m.water
        << ", c33 " << m.stiffness[2] << ", hums " << s.hums << ", encore " << s.encore << " x"
-       << s.encore_gain << ", held " << s.held << ", reports " << s.reports << ", numbered "
-       << s.numbered << ", pump " << s.pumped << ", looks " << s.look_before << " " << s.look_after
-       << ", ends";
+       << s.encore_gain << ", busy output " << s.busy_output << ", reports " << s.reports
+       << ", numbered " << s.numbered << ", pump " << s.pumped << ", looks " << s.look_before << " "
+       << s.look_after << ", ends";
   for (const auto& [kind, at] : client.endings) {
     text << " " << std::array{"finish", "request", "crash"}.at(static_cast<std::size_t>(kind))
          << "@" << at;

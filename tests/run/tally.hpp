@@ -1,10 +1,11 @@
-// The smallest run that has a body.
+// The smallest run that has an output callback.
 #pragma once
 
 #include <array>
 #include <cstring>
 
 #include "membrane.hpp"
+#include "starts.hpp"
 
 namespace sbx::test {
 
@@ -50,30 +51,21 @@ struct Tally {
     return options;
   }
 
-  std::int64_t begin() { return run.begin(solver); }
   void advance(double source = 1) { u = {u[0] + source, u[1] + source}; }
   void add_term() { image += u[0]; }
-  /// Leaves the body of that step open.
-  void step_to(std::int64_t last) {
-    while (run.steps_done() < last && run.step()) add_term();
+  /// Calls `work` in `after_step`, once the term has been added.
+  void after_each_step(const std::function<void(std::int64_t)>& work) {
+    extend(solver.after_step, work);
   }
-  void loop() {
-    while (run.step()) add_term();
-  }
-  void own_loop(std::int64_t last) {
-    while (run.steps_done() < last) {
-      advance();
-      add_term();
-      run.end_step();
-    }
-  }
+  std::int64_t solve() { return solve_all(run, solver); }
 
   std::array<double, 2> u{};
   double image = 0;
   Field<double> field{};
   Solver solver{.sources = [](std::int64_t) { return std::vector{1.0}; },
                 .advance = [this](std::span<const double> sources) { advance(sources[0]); },
-                .energy = [this] { return 2 * u[0] * u[0]; }};
+                .energy = [this] { return 2 * u[0] * u[0]; },
+                .after_step = [this](std::int64_t) { add_term(); }};
   Run run;
 };
 

@@ -14,8 +14,6 @@ namespace sbx::test {
 namespace {
 
 using testing::HasSubstr;
-using testing::Property;
-using testing::Throws;
 using testing::ThrowsMessage;
 using Tier = Verdict::Tier;
 
@@ -150,14 +148,6 @@ TEST(Verdict, SendsARunBackWhoseErrorsGrewUnseen) {
   }
 }
 
-/// A recall waits for the saves that have begun, even if it finds nothing.
-void await_saves(Run& run) {
-  double value = 0;
-  const Field<double> field{
-      "nothing", std::span(&value, 1), {3, 1, 1}, {{world_rank(), 0, 0}, {1, 1, 1}}};
-  EXPECT_THAT([&] { run.recall(field); }, Throws<Error>(Property(&Error::exit, Exit::bad_input)));
-}
-
 class StoredVerdicts : public testing::Test {
  public:
   StoredVerdicts() { options.checkpoint = {.folder = folder.path, .every_steps = 200}; }
@@ -172,7 +162,7 @@ class StoredVerdicts : public testing::Test {
         if (++steps == most) throw std::runtime_error("a crash");
       };
       // Otherwise the disk's speed would decide which saves a crash or the next save meets.
-      while (run.run.step()) await_saves(run.run);
+      run.solver.after_step = [&](std::int64_t) { await_saves(run.run); };
       run.solve();
     } catch (const std::runtime_error& error) {
       EXPECT_STREQ(error.what(), "a crash");
@@ -221,14 +211,16 @@ TEST_F(StoredVerdicts, LoseNoStepToAStop) {
   for (int stops = 0;; ++stops) {
     ASSERT_LT(stops, 12);
     Oscillators run(options, physics);
-    run.advance_to(kSteps);
+    bool has_stepped_to_the_end = false;
+    run.after(kSteps, 1, [&] { has_stepped_to_the_end = true; });
     std::int64_t steps = 0;
     run.in_each_step = [&] {
+      if (!has_stepped_to_the_end && run.begun_at < kSteps) return;
       ++steps_after_the_last;
       if (++steps == kUptime) std::raise(SIGUSR1);
     };
     try {
-      run.run.finish();
+      run.solve();
     } catch (const Error& error) {
       ASSERT_EQ(error.exit(), Exit::run_again) << error.what();
       continue;
@@ -241,23 +233,9 @@ TEST_F(StoredVerdicts, LoseNoStepToAStop) {
   }
 }
 
-TEST_F(StoredVerdicts, LetAHeldLoopRunAgainFromTheStart) {
-  {
-    Oscillators run(options, kUnstable);
-    run.advance_to(kSteps);
-    EXPECT_THAT([&] { run.run.finish(); }, Throws<Error>(Property(&Error::exit, Exit::run_again)));
-  }
-  Oscillators run(options, kUnstable);
-  EXPECT_EQ(run.run.steps_done(), 0);
-  run.advance_to(kSteps);
-  run.run.finish();
-  EXPECT_EQ(error_of(run, kUnstable), 0);
-}
-
 TEST_F(StoredVerdicts, NoticeAModelThatWasChangedBetweenSteps) {
   const auto lapse = [](Oscillators& run) {
-    run.advance_to(kSteps / 2);
-    run.set_gain(0.999);
+    run.after(kSteps / 2, 1, [&] { run.set_gain(0.999); });
     run.solve();
   };
   const Physics physics{.last_step = kSteps};
@@ -276,15 +254,15 @@ TEST_F(StoredVerdicts, AreOwedByAnExactStartToo) {
   EXPECT_EQ(steps_of_a_start(kUnstable, 500), 500);
   options.compress = Compress::off;
   Oscillators run(options, kUnstable);
-  ASSERT_GT(run.run.steps_done(), 0);
   run.solve();
+  ASSERT_GT(run.begun_at, 0);
   EXPECT_EQ(error_of(run, kUnstable), 0);
 }
 
-TEST_F(StoredVerdicts, CannotBeSkippedByALoopOnEndStep) {
+TEST_F(StoredVerdicts, CannotBeSkippedByAnUntestedRun) {
   options.checkpoint.fingerprint = "one problem";
   Membrane<float>(options, {}).run_to(100);
-  EXPECT_THAT([&] { Membrane<float>(options, {.loop = Loop::unchecked}).run_to(200); },
+  EXPECT_THAT([&] { Membrane<float>(options, {.loop = Loop::untested}).run_to(200); },
               ThrowsMessage<Error>(HasSubstr("verdict")));
 }
 

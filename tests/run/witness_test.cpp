@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "basin.hpp"
+#include "starts.hpp"
 
 namespace sbx::test {
 namespace {
@@ -272,20 +273,13 @@ TEST(Witness, ShowsOneCellAfterAnEarlyStopOfALoopWithAFingerprint) {
     Pond<double> pond(options, 192);
     pond.u = pond.bump(20, 20);
     if (world_rank() == 2) pond.c2[100] *= factor;
-    const auto step = [&](auto /*n*/) {
+    pond.solver.advance = nullptr;
+    pond.solver.step = [&](auto /*n*/) {
       pond.v -= 1e-3 * std::tanh(pond.u);
       pond.swing();
     };
-    const auto refusal = failure_of([&] {
-      auto n = pond.run.restore();
-      pond.run.calibrate({.step = step, .energy = pond.solver.energy, .last_step = 100});
-      for (; n < 20; ++n) {
-        step(n);
-        pond.run.end_step();
-      }
-      pond.run.finish();
-    });
-    EXPECT_EQ(refusal.empty(), factor == 1) << refusal;
+    solve_to(20, pond.run, pond.solver);
+    EXPECT_EQ(pond.run.statistics().steps_given_up > 0, factor != 1);
   }
 }
 
@@ -299,9 +293,7 @@ TEST(Witness, LetsTheSourceOfANumberedStepChangeUntilItIsTaken) {
       if (n >= 30) pond.v[0] += loudness;
       pond.swing();
     };
-    pond.run.begin(pond.solver);
-    while (pond.run.steps_done() < steps) pond.run.step();
-    pond.run.finish();
+    solve_to(steps, pond.run, pond.solver);
     return std::vector(std::begin(pond.u), std::end(pond.u));
   };
   const Folder folder;
@@ -380,9 +372,7 @@ TEST(Witness, ShowsAnotherYieldAfterAFewSteps) {
   const Folder folder;
   {
     Basin<double> first(exact_for(100, &folder), {.size = 1e-4, .yield = 1});
-    first.run.begin(first.solver);
-    while (first.run.steps_done() < 30) first.run.step();
-    first.run.finish();
+    solve_to(30, first.run, first.solver);
   }
   Basin<double> edited(exact_for(100, &folder), {.size = 1e-4, .yield = 0.5});
   EXPECT_THAT(failure_of([&] { edited.run_to(100); }), HasSubstr("another model"));
@@ -399,9 +389,7 @@ TEST(Witness, HasAFewStepsOfANumberedStepTakenAgainIfItDiffers) {
     {
       Basin<double> first(exact_for(100, &folder), {.size = 1e-4, .yield = 1});
       number_steps(first.solver);
-      first.run.begin(first.solver);
-      while (first.run.steps_done() < 30) first.run.step();
-      first.run.finish();
+      solve_to(30, first.run, first.solver);
     }
     Basin<double> next(exact_for(100, &folder), {.size = 1e-4, .yield = yield});
     number_steps(next.solver);

@@ -25,7 +25,8 @@ def test_a_stop_that_is_not_archived_ends_with_70_at_once(tmp_path: Path, launch
     command: list[str | Path] = [SBX, "run", "--machines=2", "--ranks=2", "--store",
                                  tmp_path / "stores", "--"]
     if launcher != "run":
-        script = '"$@"' if launcher == "supervise" else 'rmdir "$SBX_PULSE"; "$@"'
+        elsewhere = 'unset SBX_PULSE_SOCKET; rmdir "$SBX_PULSE"; '
+        script = ("" if launcher == "supervise" else elsewhere) + '"$@"'
         command = [SBX, "supervise", "--", "sh", "-c", script, "sh", MPIEXEC, "-n", "2"]
     command += [BUILD / "bin/sbx-wave", run_file, "--out", tmp_path / "out"]
     run([*command, "--set=steps=20"])

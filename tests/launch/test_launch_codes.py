@@ -32,7 +32,7 @@ def test_a_scripts_0_does_not_hide_the_ranks_code(tmp_path: Path, launcher: str,
 
 
 def test_nor_that_of_ranks_on_another_host(tmp_path: Path) -> None:
-    elsewhere = ["sh", "-c", 'rmdir "$SBX_PULSE"; "$@"; true', "sh"]
+    elsewhere = ["sh", "-c", 'unset SBX_PULSE_SOCKET; rmdir "$SBX_PULSE"; "$@"; true', "sh"]
     assert under("supervise", tmp_path, elsewhere, "steps=5 at=2 do=75 exit=1").returncode == 75
     assert under("supervise", tmp_path, elsewhere, "steps=5 catch=1").returncode == 0
 
@@ -69,7 +69,7 @@ def test_nor_a_kill_of_a_rank_that_opened_no_run(tmp_path: Path, launcher: str) 
     assert (result.returncode, len(starts(tmp_path))) == (0, 4)
 
 
-@pytest.mark.parametrize("elsewhere", ["", 'rmdir "$SBX_PULSE"; '])
+@pytest.mark.parametrize("elsewhere", ["", 'unset SBX_PULSE_SOCKET; rmdir "$SBX_PULSE"; '])
 @pytest.mark.parametrize("earlier", ["", '"$@" before=0 steps=0; '])
 @pytest.mark.parametrize("end", ["do=segv", "do=3 exit=1"])
 def test_ranks_that_end_before_a_run_have_not_finished(tmp_path: Path, elsewhere: str, earlier: str,

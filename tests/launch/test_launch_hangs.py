@@ -30,7 +30,8 @@ def test_a_rank_may_compute_while_another_spins(tmp_path: Path) -> None:
 
 def test_a_rank_on_another_host_may_compute(tmp_path: Path) -> None:
     """Rank 1 does not find the folder, and its process does not show the variable."""
-    elsewhere = '[ "$PMIX_RANK" = 0 ] || SBX_PULSE="absent] sbx: [$SBX_PULSE"; exec "$@"'
+    elsewhere = '[ "$PMIX_RANK" = 0 ] || ' \
+                'export SBX_PULSE_SOCKET= SBX_PULSE="absent] sbx: [$SBX_PULSE"; exec "$@"'
     result = supervise("", tmp_path, "before=1 rank=1 do=compute",
                        [*MPIRUN, "sh", "-c", elsewhere, "sh"])
     assert (result.returncode, len(starts(tmp_path))) == (0, 2) and "working" not in result.stderr

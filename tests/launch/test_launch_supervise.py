@@ -45,7 +45,7 @@ def test_a_launcher_that_crashes_at_the_end_does_not_lose_a_final_code(tmp_path:
 def test_a_launcher_that_returns_a_killed_peers_code_does_not_lose_a_final_code(
         tmp_path: Path, elsewhere: bool) -> None:
     """As srun does. Ranks on another host do not find the folder for their pulses."""
-    script = ('rmdir "$SBX_PULSE"; ' if elsewhere else "") + '"$@"; exit 137'
+    script = 'unset SBX_PULSE_SOCKET; rmdir "$SBX_PULSE"; ' * elsewhere + '"$@"; exit 137'
     result = sbx("supervise", "--", "sh", "-c", script, "sh", *MPIRUN, "sbx-wave",
                  tmp_path / "missing.toml", "--out", tmp_path / "out")
     assert result.returncode == 64 and "running it again" not in result.stderr
@@ -78,7 +78,7 @@ def test_ranks_on_another_host_get_the_variables(tmp_path: Path) -> None:
     agent.write_text('#!/bin/sh\nshift; exec env -i PATH="$PATH" sh -c "$*"\n')
     agent.chmod(0o755)
     script = 'echo "$SBX_STORE|$SBX_MACHINE|$OWN|${SBX_JOB:+job}|${SBX_STARTED_AT:+time}"; ' \
-             'rmdir "$SBX_PULSE"; exec "$@"'
+             'unset SBX_PULSE_SOCKET; rmdir "$SBX_PULSE"; exec "$@"'
     result = sbx("supervise", "--", *MPIRUN, "--host",
                  "elsewhere:2", "--mca", "plm_rsh_agent", agent, "--mca", "if_base_do_not_resolve",
                  1, "--mca", "oob_tcp_if_include", "lo", "-x", "OWN=own", "sh", "-c", script, "sh",
@@ -132,7 +132,8 @@ def test_a_full_log_changes_no_outcome() -> None:
 
 def test_a_rank_on_another_host_can_say_that_it_works(tmp_path: Path) -> None:
     # A rank that has no pulse page is as one on another host.
-    elsewhere = '[ "$OMPI_COMM_WORLD_RANK" = 0 ] || mkdir "$SBX_PULSE/$$"; exec "$@"'
+    elsewhere = '[ "$OMPI_COMM_WORLD_RANK" = 0 ] || { unset SBX_PULSE_SOCKET; ' \
+                'mkdir "$SBX_PULSE/$$"; }; exec "$@"'
     result = sbx("supervise", "--stall-timeout", 3, "--", *MPIRUN, "sh", "-c", elsewhere, "sh",
                  SOLVER, tmp_path, *"steps=5 at=2 rank=1 do=alone".split())
     assert (result.returncode, len(starts(tmp_path))) == (0, 2) and "working" not in result.stderr

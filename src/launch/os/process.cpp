@@ -173,13 +173,19 @@ bool has_variable(pid_t pid, const std::string& variable) {
   return has_copy && environment_of(pid)[variable.substr(0, equals)] == variable.substr(equals + 1);
 }
 
-std::vector<Environment> environments_with(const std::string& name, const std::string& value) {
-  std::vector<Environment> found;
+std::map<pid_t, Environment> environments_with(const std::string& name, const std::string& value) {
+  std::map<pid_t, Environment> found;
   for (const pid_t pid : all_processes()) {
     Environment all = environment_of(pid);
-    if (all[name] == value) found.push_back(std::move(all));
+    if (all[name] == value) found[pid] = std::move(all);
   }
   return found;
+}
+
+bool has_own_network(pid_t pid) {
+  std::error_code unknown;
+  const auto network = std::filesystem::read_symlink(fmt::format("/proc/{}/ns/net", pid), unknown);
+  return !unknown && network != std::filesystem::read_symlink("/proc/self/ns/net", unknown);
 }
 
 std::vector<pid_t> children_of(pid_t pid) {

@@ -51,7 +51,9 @@ Environment environment_of(pid_t pid);
 /// Whether the process was started with this NAME=VALUE.
 bool has_variable(pid_t pid, const std::string& variable);
 /// Of all the processes on this host that began with this value of a variable.
-std::vector<Environment> environments_with(const std::string& name, const std::string& value);
+std::map<pid_t, Environment> environments_with(const std::string& name, const std::string& value);
+/// Whether it is known to be in another network namespace than this process.
+bool has_own_network(pid_t pid);
 std::vector<pid_t> children_of(pid_t pid);
 /// The wait status of a child that has exited, but cannot be reaped while one of its threads is
 /// stuck in the kernel, as on a hung disk.

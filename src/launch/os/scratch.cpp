@@ -1,6 +1,7 @@
 #include "launch/os/scratch.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <cstdlib>
@@ -58,6 +59,7 @@ Scratch::~Scratch() {
 }
 
 fs::path Scratch::renew(const std::string& name) const {
+  mkdir(path_.c_str(), S_IRWXU);  // A cleaner of /dev/shm may have removed it.
   remove_entries(path_, "", roll().filename());
   fs::create_directories(path_ / name);
   return path_ / name;

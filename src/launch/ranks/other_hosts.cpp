@@ -18,18 +18,20 @@ void OtherHosts::hear(const ErrorRelay& errors, const PulseReader& pulses, pid_t
 
 void OtherHosts::count_own_ranks(const std::filesystem::path& folder) {
   std::set<std::string> ranks;
+  std::set<std::string> walled_off;
   std::string size;
-  for (Environment& process : environments_with(pulse::kFolderVariable, folder)) {
+  for (auto& [pid, process] : environments_with(pulse::kFolderVariable, folder)) {
     const std::string number = process["PMIX_RANK"] + process["PMI_RANK"];
     if (number.empty()) continue;
     ranks.insert(number);
+    if (has_own_network(pid)) walled_off.insert(number);
     for (const char* name : {"OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS"}) {
       if (size.empty()) size = process[name];
     }
     const std::string here = process["OMPI_COMM_WORLD_LOCAL_SIZE"] + process["MPI_LOCALNRANKS"];
     has_others_ |= here.empty() ? process["SLURM_STEP_NUM_NODES"] > "1" : here != size;
   }
-  has_own_ranks_ |= !ranks.empty();
+  if (!ranks.empty()) can_hand_over_ = walled_off != ranks;
   has_every_rank_ |= size == std::to_string(ranks.size());
 }
 

@@ -26,8 +26,10 @@ class OtherHosts {
   /// Whether a store there has a run with no archive.
   [[nodiscard]] bool have_unnamed_run() const { return has_unnamed_there_; }
   [[nodiscard]] bool have_named_archives() const { return have_named_; }
-  /// It would not with no rank here.
-  [[nodiscard]] bool would_see_run() const { return has_own_ranks_ || !has_others_; }
+  /// It would not with no rank here, or only such as can show it no page.
+  [[nodiscard]] bool would_see_run() const {
+    return has_own_ranks_ || can_hand_over_ || !has_others_;
+  }
   /// Whether a stop can wait for a Run to make the test.
   [[nodiscard]] bool await_run() const { return need_test() && would_see_run(); }
   /// Whether it does so now, since none is open.
@@ -40,7 +42,8 @@ class OtherHosts {
   bool has_archive_there_ = false;
   bool has_unnamed_there_ = false;
   bool have_named_ = false;
-  bool has_own_ranks_ = false;
+  bool has_own_ranks_ = false;  ///< They reach the folder.
+  bool can_hand_over_ = false;  ///< Some rank here can reach the socket for pages.
   bool has_every_rank_ = false;
   bool has_others_ = false;
 };

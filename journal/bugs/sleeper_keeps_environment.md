@@ -12,6 +12,4 @@ confirm, it takes no further part, and leaves with 70.
 
 **Test.** `Endings.ANodeThatWasCutOffThroughItsJobsEndLeavesEvenIfTheCommandIsTheSame`.
 
-**What is left.** If all other nodes are killed, no ending is voted, and a node that lingers still joins the next job. It cannot
-tell that from a power cut, after which it is needed. A digest of the environment would not do, since that differs whenever a node
-is started again.
+If all other nodes are killed, no ending is voted. [Another rule](lingering_node_keeps_environment.md) covers that.

@@ -19,16 +19,16 @@ class Environments {
   /// `job` is the one that this node has seen run.
   void hear(MemberId member, const Gossip& gossip, JobId job) {
     const auto found = peers_.find(member);
-    if (found != peers_.end()) {
-      const InJob& before = found->second;
-      is_outlived_ |= gossip.job != 0 && gossip.job != before.job && gossip.environment != own_ &&
-                      gossip.environment != before.environment;
+    if (job != 0 && found != peers_.end()) {
+      InJob& before = found->second;
+      // Each host may have variables of its own, so a member is compared with its earlier self.
+      before.changed = gossip.environment != before.environment && gossip.environment != own_;
+      const JobId its_job = before.job != 0 ? before.job : job;
+      is_outlived_ |= before.changed && gossip.job != 0 && gossip.job != its_job;
     }
-    if (job != 0 && gossip.job == job) {
+    // The others may be killed before they tell of the job, so their word from before it counts.
+    if (job == 0 || gossip.job == job)
       peers_[member] = {job, gossip.stamp.life, gossip.environment};
-    } else if (found != peers_.end()) {
-      found->second.changed = found->second.environment == own_ && gossip.environment != own_;
-    }
   }
 
   /// Whether a member of its job has gone on to another, with a new environment. This holds
@@ -40,7 +40,7 @@ class Environments {
     return std::ranges::any_of(peers_, [](const auto& entry) { return entry.second.changed; });
   }
 
-  /// Whether, besides, most neighbours have left it.
+  /// Whether, besides, the job has lost half of this node and its neighbours, or more.
   [[nodiscard]] bool is_left_over(const Watch& watch, Time now) const {
     if (!has_changed()) return false;
     int lead_of_survivors = 1;
@@ -50,7 +50,7 @@ class Environments {
                             peer.met && !watch.doubtful(peer, now);
       lead_of_survivors += survives ? 1 : -1;
     }
-    return lead_of_survivors < 0;
+    return lead_of_survivors <= 0;
   }
 
  private:

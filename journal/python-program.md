@@ -23,4 +23,7 @@ A module that comes later is listed in the store at each save, with the hash of 
 
 A compiled module counts by its loaded sections. Its debugging data holds the folder that it was built in, and its notes a hash of that. The digest of whole files stays too, since stores of 0.5 have only that.
 
-**Not seen.** An edit of another installed package, or of a late module that rank 0 never imports.
+**Installed packages** were left out at first, and an upgrade of one with the imaging condition mixed two sums. They are now in the same list as the late modules, so a store of 0.6 keeps its digest and adopts them.
+A package has one entry, with a hash of all its code, found without importing it. An entry for each module would have put hundreds of paths in each manifest. The cost is the one that the table feared: an upgrade of a plotting library asks for a fingerprint too.
+
+**Not seen.** An edit of Python, NumPy or mpi4py, which are what the C library is to an executable, or of a package or late module that rank 0 never imports.

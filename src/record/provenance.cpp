@@ -121,11 +121,11 @@ std::string why_other_program(const comm::Communicator& comm, const Provenance& 
       !comm.any(comm.rank() == 0 && has_edit && has_edit(then.late_modules)))
     return "";
   return "the program has been edited or rebuilt since the store was written, or has no file, or "
-         "has imported other Python modules of its own than it did then. sbx cannot test what it "
-         "sums between the steps, or a step that it may not test. If that is the same, give the "
-         "problem a checkpoint fingerprint, "
-         "in the options or in SBX_FINGERPRINT, and the store adopts it. If not, give this run a "
-         "new folder";
+         "has imported other Python modules of its own than it did then, or a package that it "
+         "imports has changed. sbx cannot test what it sums between the steps, or a step that it "
+         "may not test. If that is the same, give the problem a checkpoint fingerprint, in the "
+         "options or in SBX_FINGERPRINT, and the store adopts it. If not, give this run a new "
+         "folder";
 }
 
 }  // namespace sbx::run

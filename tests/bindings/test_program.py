@@ -38,7 +38,7 @@ def test_an_edit_is_seen(way: str, tmp_path: Path, monkeypatch: pytest.MonkeyPat
 
 
 @pytest.mark.parametrize("folder", ["bin/lib", "lib", "bin/lib/site-packages"])
-def test_an_edit_is_seen_in_any_module_that_is_not_installed(
+def test_an_edit_is_seen_in_a_module_from_any_folder(
         folder: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
     for made in folder, "bin":
@@ -46,7 +46,7 @@ def test_an_edit_is_seen_in_any_module_that_is_not_installed(
     client = (ROOT / "tests/bindings/lines_client.py").read_text()
     Path("bin/main.py").write_text(
         f"import sys; sys.path.append('{folder}'); import imaging\n{client}")
-    for text, code in ("", 0), ("factor = 2", 0 if folder.endswith("packages") else 64):
+    for text, code in ("", 0), ("factor = 2", 64):
         Path(folder, "imaging.py").write_text(text)
         run([PYTHON, "-B", "bin/main.py", "out", "sum", "input"], code)
 
@@ -67,6 +67,7 @@ with sbx.exit_on_error(), sbx.Run(MPI.COMM_WORLD, steps=20, checkpoint_folder="o
                                   checkpoint_copies=1) as run:
     run.protect_field("u", u, u.shape, ((0, 0, 0), u.shape))
     run.protect_image("total", total, u.shape, ((0, 0, 0), u.shape))
+    run.no_inputs()
     run.solve(advance=lambda _: np.negative(u, out=u), energy=lambda: float(np.sum(u * u)),
               after_step=lambda n: n == 3 and __import__("imaging"), last_step=int(sys.argv[1]))
 """
@@ -91,3 +92,17 @@ def test_a_module_that_is_built_again_counts_by_its_code(
         source.write_text(f"int term(int x) {{ return {factor} * x; }}")
         run([CACHE["CMAKE_C_COMPILER"], "-g", "-shared", "-fPIC", source, "-o", "kernel.so"])
         run([PYTHON, "-B", "main.py", str(steps)], code)
+
+
+@pytest.mark.parametrize("before", ["", "import imaging"])
+def test_an_upgrade_of_an_installed_package_is_seen_and_a_move_is_not(
+        before: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    Path("main.py").write_text(SUMS.replace("BEFORE", f"sys.path.append(sys.argv[2]); {before}"))
+    starts = ("old", 2, 5, 0), ("moved", 2, 10, 0), ("new", 3, 15, 64), ("old", 2, 15, 0)
+    for place, factor, steps, code in starts:
+        package = Path(place, "site-packages/imaging")
+        package.mkdir(parents=True, exist_ok=True)
+        (package / "__init__.py").write_text("from . import terms")
+        (package / "terms.py").write_text(f"factor = {factor}")
+        run([PYTHON, "-B", "main.py", str(steps), package.parent], code)

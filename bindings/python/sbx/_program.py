@@ -2,7 +2,9 @@
 
 See journal/python-program.md."""
 
+import functools
 import hashlib
+import importlib.machinery
 import json
 import os
 import struct
@@ -24,11 +26,15 @@ class Hashes(NamedTuple):
 # A file may be edited while the job runs, so each is read as early as can be, and once.
 hashes: dict[str, Hashes | None] = {}
 # The modules that have been looked at. Of those that came after the first run, the program's own
-# have their file, its path under `sys.path`, and the hash of its code.
+# have their file, its path under `sys.path`, and the hash of its code. An installed package has the
+# folder that it was found in, no path, and the hash of all its code.
 seen: set[str] = set()
+searched: set[str] = set()  # Those that have been searched for installed packages.
 late: dict[str, tuple[str, str, str]] = {}
 STANDARD_LIBRARY = {os.path.dirname(os.__file__), sysconfig.get_path("stdlib"),
                     sysconfig.get_path("platstdlib")}
+# These are to a script what the C library is to an executable.
+RUNTIME = {"__main__", "sbx", "numpy", "mpi4py"}
 
 
 def main_globals() -> Globals:
@@ -89,10 +95,31 @@ def package_of(module: Globals) -> str:
 
 
 def is_installed(file: str) -> bool:
-    """Whether a module is Python's own, or lies where an installer puts packages."""
-    path = Path(os.path.abspath(file))
-    return (not {"site-packages", "dist-packages"}.isdisjoint(path.parts)
-            or any(map(path.is_relative_to, STANDARD_LIBRARY)))
+    """Whether a module lies where an installer puts packages."""
+    return not {"site-packages", "dist-packages"}.isdisjoint(Path(os.path.abspath(file)).parts)
+
+
+def is_standard(file: str) -> bool:
+    return any(map(Path(os.path.abspath(file)).is_relative_to, STANDARD_LIBRARY))
+
+
+@functools.cache
+def hash_of_package(name: str, old_root: str) -> str:
+    """Of all code in the package that `import name` would find now. It is not imported."""
+    loaded = getattr(sys.modules.get(name), "__spec__", None)
+    spec = loaded or importlib.machinery.PathFinder.find_spec(name, [*sys.path, old_root])
+    files = [Path(spec.origin)] if spec and spec.origin else []
+    for folder in (spec and spec.submodule_search_locations) or []:
+        files += sorted(Path(folder).rglob("*"))
+    whole = hashlib.sha256()
+    for file in files:
+        if file.suffix in (".py", ".pyc", ".so") and file.parent.name != "__pycache__":
+            whole.update(hash_of({"__file__": str(file)}, True) or b"")
+    return whole.hexdigest()
+
+
+def loaded_modules(names: set[str]) -> list[Globals]:
+    return [vars(each) for each in map(sys.modules.get, sorted(names)) if type(each) is ModuleType]
 
 
 def own_modules(names: set[str], caller: Globals | None = None) -> list[Globals]:
@@ -105,11 +132,11 @@ def own_modules(names: set[str], caller: Globals | None = None) -> list[Globals]
         if package_of(module) in ("__main__", "sbx") or not has_file(module):
             return False
         is_callers = caller is not None and package_of(module) == package_of(caller)
-        return (is_callers or root_of(module["__file__"], module.get("__package__")) in roots
-                or (not is_installed(module["__file__"]) and hash_of(module) is not None))
+        file = module["__file__"]
+        return (is_callers or root_of(file, module.get("__package__")) in roots
+                or not (is_installed(file) or is_standard(file) or hash_of(module) is None))
 
-    modules = map(sys.modules.get, sorted(names))
-    return [vars(each) for each in modules if type(each) is ModuleType and is_own(vars(each))]
+    return list(filter(is_own, loaded_modules(names)))
 
 
 def read(caller: Globals | None = None, of_code: bool = False) -> list[bytes | None]:
@@ -131,8 +158,16 @@ def digest(caller: Globals, of_code: bool) -> int | None:
 
 
 def present(listed: str) -> dict[str, tuple[str, str, str]]:
-    """The late modules, with the listed ones as they would be imported now."""
-    names = set(sys.modules.copy()) - seen
+    """The late modules and installed packages. The listed ones are as an import would find them."""
+    all_names = set(sys.modules.copy())
+    for module in loaded_modules(all_names - searched):
+        package = package_of(module)
+        if has_file(module) and is_installed(module["__file__"]) and package not in RUNTIME:
+            root = root_of(module["__file__"], module.get("__package__"))
+            if f"{package}.*" not in late:
+                late[f"{package}.*"] = root, "", hash_of_package(package, root)
+    searched.update(all_names)
+    names = all_names - seen
     for module in own_modules(names):
         if code := hash_of(module, True):
             file = os.path.abspath(module["__file__"])
@@ -141,6 +176,9 @@ def present(listed: str) -> dict[str, tuple[str, str, str]]:
     seen.update(names)
     modules: dict[str, tuple[str, str, str]] = json.loads(listed or "{}")
     for name, (old_file, path, _) in modules.items():
+        if not path:
+            modules[name] = old_file, "", hash_of_package(name.removesuffix(".*"), old_file)
+            continue
         files = [*(os.path.abspath(os.path.join(root, path)) for root in sys.path), old_file]
         file = next(filter(os.path.isfile, files), "")
         if file and (code := hash_of({"__file__": file}, True)):

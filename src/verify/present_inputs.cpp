@@ -208,11 +208,14 @@ struct Comparer {
     bool is_proven = then->columns.size() == now->columns.size();
     Kind change = kNone;
     for (const InputColumn& column : now->columns) {
-      const auto found = by_forms(column_like(column, *then), column);
+      const InputColumn* old = column_like(column, *then);
+      auto found = by_forms(old, column);
+      if (!found && has_grown(old, column)) found = of_resized(old, column);
       is_proven &= found == kNone;
       change = std::max(change, found.value_or(kNone));
     }
-    return is_proven || has_same_ranges() ? change : std::max(change, kLikely);
+    // Equal ranges prove nothing: an edit may keep within them.
+    return is_proven ? change : std::max(change, has_same_ranges() ? kPossible : kLikely);
   }
 
   [[nodiscard]] bool has_grown(const InputColumn* old, const InputColumn& column) const {
@@ -242,9 +245,12 @@ struct Comparer {
     for (const InputForm& before : old->forms) {
       for (const InputForm& after : column.forms) {
         const auto [surer, order] = std::minmax(before.order, after.order);
-        if (surer == InputForm::kByRank || before.bytes != after.bytes) continue;
+        if (before.bytes != after.bytes || (surer == InputForm::kByRank && order != surer))
+          continue;
         Kind change = change_of(before, after, column);
         if (change == kNone) return kNone;
+        // The ranks' lists in a row are the same only if the boxes follow each other, as slabs do.
+        if (order == InputForm::kByRank) continue;
         has_same_norm = has_same_norm.value_or(false) || have_one_norm(before, after);
         if (order == InputForm::kMaybe) continue;
         // Whole numbers may be a box's sizes or indices. Reals may lie in an order of their own.

@@ -81,6 +81,9 @@ LAYOUTS: dict[str, Callable[[Array, Parts], object]] = {
     "untyped": lambda model, parts: cut(model, parts).view("V4"),
 }
 
+# No order of their values holds on all boxes.
+UNORDERED = {"ghosts", "padded", "listed", "mixed"}
+
 
 def check_layouts() -> None:
     for name, layout in LAYOUTS.items():
@@ -89,7 +92,13 @@ def check_layouts() -> None:
             refusal = start(name, parts, lambda: layout(EDITED, parts), last)
             expect(refusal, "the input model", (name, parts))
             model = rounded(MODEL) if last % 2 and name != "untyped" else MODEL
-            expect(start(name, parts, lambda: layout(model, parts), last), "", (name, parts))
+            refusal = start(name, parts, lambda: layout(model, parts), last)
+            is_unproven = name in UNORDERED and parts != (2, 1)
+            expect(refusal, "fingerprint" if is_unproven else "", (name, parts))
+            if is_unproven:
+                expect(start(f"{name}{last}", (2, 1), lambda: layout(MODEL, (2, 1))), "", name)
+                expect(start(f"{name}{last}", parts, lambda: layout(model, parts), last,
+                             fingerprint="shot"), "", (name, parts))
 
 
 def check_small_edits() -> None:
@@ -118,6 +127,22 @@ def check_small_edits() -> None:
         expect(start(f"other{number}", (3, 1), lambda: other(3)), "the input model", number)
     expect(start("moved", (2, 1), lambda: cut(MODEL, (2, 1))), "", "first")
     expect(start("moved", (2, 2), lambda: cut(np.roll(MODEL, 1, 0), (2, 2))), "model", "moved")
+
+
+def check_lists() -> None:
+    """A rank lists some of its cells. Each edit keeps within the values of the others."""
+    for kind in np.float32, np.int64:
+        values = (1 + np.indices(GRID).sum(0) % 5).astype(kind)
+        edited = values.copy()
+        edited[3, 2] = 5
+        name, chosen = kind.__name__, MODEL > 0.65
+
+        def resume(whole: Array, parts: Parts, last: int) -> str:
+            return start(name, parts, lambda: cut(whole, parts)[cut(chosen, parts)], last)
+
+        expect(resume(values, (3, 1), 8), "", name)
+        expect(resume(edited, (2, 1), 9), "the input model", name)
+        expect(resume(values, (2, 1), 9), "", name)
 
 
 def check_tables() -> None:

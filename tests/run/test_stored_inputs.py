@@ -14,7 +14,8 @@ def check(name: str, folder: Path) -> str:
     return mpirun([PYTHON, "-m", "mpi4py", script, folder, name], [4]).stderr
 
 
-@pytest.mark.parametrize("name", ["layouts", "small_edits", "tables", "restarts", "box_sizes"])
+@pytest.mark.parametrize(
+    "name", ["layouts", "small_edits", "lists", "tables", "restarts", "box_sizes"])
 def test_an_edit_is_refused_and_round_off_is_not(name: str, tmp_path: Path) -> None:
     assert "a resume needs" not in check(name, tmp_path)
 

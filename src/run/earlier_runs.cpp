@@ -188,26 +188,32 @@ auto EarlierRuns::first_change(const Spared& spared) const -> std::optional<Chan
   for (const auto& [old, now] : runs.pairs) {
     if (!has_same_results(*old, *now, spared)) return Change{now->folder};
   }
+  // Each rank may solve the same problem for itself.
+  const auto has_twin = [&](const EarlierRun& run) {
+    const auto is_twin = [&](const auto& pair) { return is_same_problem(*pair.first, run); };
+    return leeway_->job_ranks != comm::job_size() && std::ranges::any_of(runs.pairs, is_twin);
+  };
   const auto added =
       std::ranges::find_if(runs.added, [](const EndedRun* now) { return counts(*now); });
-  if (added == runs.added.end()) return {};
+  const auto is_skipped = [](const EarlierRun& old) { return old.is_compared && !old.is_late; };
+  if (added == runs.added.end()) {
+    // A shot that is dropped from a stack looks like one that is skipped since it has finished.
+    const auto is_dropped = [&](const EarlierRun& old) {
+      return is_skipped(old) && !has_twin(old);
+    };
+    if (spared.skipped_runs || std::ranges::none_of(runs.missing, is_dropped)) return {};
+    return Change{"", Change::Kind::skipped_run};
+  }
   for (const EndedRun* now : runs.added) {
     if (runs.has_taken_a_folder(*now)) return Change{now->folder, Change::Kind::other_run};
   }
-  // A start may skip runs. If it adds some too, one may stand in the other's place.
-  const bool skips = std::ranges::any_of(
-      runs.missing, [](const EarlierRun& old) { return old.is_compared && !old.is_late; });
-  if (skips) return Change{(*added)->folder, Change::Kind::other_folder};
+  // One that is added may stand in the place of one that is skipped.
+  if (std::ranges::any_of(runs.missing, is_skipped))
+    return Change{(*added)->folder, Change::Kind::other_folder};
   for (const EndedRun* now : runs.added) {
     // A pass of an older release got its list later, in a start that may have skipped runs.
     const bool is_new = leeway_->pass_id != 0 || now->has_steps_since_0_5;
-    // Each rank may solve the same problem for itself.
-    const auto is_its_twin = [&](const auto& pair) {
-      return is_same_problem(*pair.first, now->run);
-    };
-    if (!now->saves && leeway_->job_ranks != comm::job_size() &&
-        std::ranges::any_of(runs.pairs, is_its_twin))
-      continue;
+    if (!now->saves && has_twin(now->run)) continue;
     if (counts(*now) && is_new && !now->may_be_beside && !spared.added_runs)
       return Change{now->folder, Change::Kind::added_run};
   }
@@ -276,6 +282,14 @@ void EarlierRuns::adopt() {
   for (const EndedRun& now : present_) rest.erase(now.run.pass_id);
   for (const std::uint64_t id : rest) runs.push_back({.pass_id = id, .is_compared = false});
   leeway_->earlier_runs = std::move(runs);
+}
+
+void EarlierRuns::release_skipped() {
+  if (!leeway_->earlier_runs) return;
+  std::set<std::uint64_t> skipped;
+  const Pairing runs(*leeway_->earlier_runs, present_);
+  for (const EarlierRun& one : runs.missing) skipped.insert(one.pass_id);
+  for (EarlierRun& one : *leeway_->earlier_runs) one.is_compared &= !skipped.contains(one.pass_id);
 }
 
 void EarlierRuns::sign() {

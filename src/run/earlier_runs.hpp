@@ -48,14 +48,16 @@ class EarlierRuns {
  public:
   struct Change {
     std::string folder;
-    /// Unlike the first two, another run in one's place can come at every start.
-    enum class Kind : std::uint8_t { other_steps, added_run, other_run, other_folder } kind{};
+    /// All but the first two can come at every start.
+    enum class Kind : std::uint8_t { other_steps, added_run, other_run, other_folder, skipped_run };
+    Kind kind{};
   };
   /// Which ways for a job to grow are no change.
   struct Spared {
     bool further_steps = false;
     bool further_windows = false;  ///< See `Leeway::grows_by_windows`.
     bool added_runs = false;
+    bool skipped_runs = false;
   };
 
   explicit EarlierRuns(Leeway& leeway);
@@ -84,6 +86,8 @@ class EarlierRuns {
   [[nodiscard]] bool has_lost_input() const;
   /// The steps go with this start's from here on, and with those that it has skipped.
   void adopt();
+  /// The program has said that its steps need none of those that this start has left out.
+  void release_skipped();
   /// Before a save.
   void sign();
   /// This run is one of them for all that follow.

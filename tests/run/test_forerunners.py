@@ -59,7 +59,8 @@ def test_the_last_backward_run_does_not_stand_for_a_forward_run_that_is_gone(
             frames = count(f"forward{shot}", shot, lambda frames, n, u: frames.append(n, u),
                            lambda run: sbx.Series(run, "u", float, *where, bound=0))
         count(f"backward{shot}", 3 + shot,
-              lambda run, n, u: run.keep("image", u * frames.read(n), *where), lambda run: run)"""
+              lambda run, n, u: run.keep("image", u * frames.read(n), *where),
+              lambda run: run.independent() or run)"""
     mpirun([PYTHON, "-c", program, tmp_path, "first"], [1, 1])
     shutil.rmtree(tmp_path / "forward2")
     mpirun([PYTHON, "-c", program, tmp_path, "again"], [1, 1])

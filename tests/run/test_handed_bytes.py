@@ -69,6 +69,7 @@ def test_nor_for_one_that_the_program_changes_between_the_runs(tmp_path: Path) -
     assert "other bytes in stack" in survey(tmp_path, "1 100", "doubles", code=64)
 
 
+@pytest.mark.usefixtures("independent_shots")
 def test_a_buffer_that_is_reset_takes_nothing_over(tmp_path: Path) -> None:
     assert survey(tmp_path, "1 10 100", "resets") == "1000"
     assert survey(tmp_path, "1 100 10", "resets") == "100"
@@ -232,6 +233,7 @@ def test_a_shot_in_front_needs_the_image_cleared_before_the_restore(tmp_path: Pa
     assert images(tmp_path, "3 4 6 5", "untested", "fresh") == "50"
 
 
+@pytest.mark.usefixtures("independent_shots")
 def test_a_shot_is_opened_alone_if_no_shot_changes_its_bytes(tmp_path: Path) -> None:
     images(tmp_path, "4 5", "untested", "constant")
     assert images(tmp_path, "5", "untested", "constant") == "1"

@@ -108,20 +108,20 @@ def test_a_stack_follows_the_first_of_many_shots(tmp_path: Path) -> None:
     folders.start(SWAP + STACK, tmp_path, -1, 10, *range(1, 10))
 
 
-def test_steps_survive_runs_that_are_skipped_repeated_or_replaced(tmp_path: Path) -> None:
+def test_steps_survive_a_repeated_run_and_are_asked_for_another_or_none(tmp_path: Path) -> None:
     folders.start(SWAP + STACK, tmp_path, 3, 1)
     assert "run.independent()" in folders.start(SWAP + STACK, tmp_path, -1, 2, code=64).stderr
     shutil.rmtree(tmp_path / "shot1")
     folders.start(SWAP + STACK, tmp_path, -1, 1)
-    folders.start(SWAP + STACK, tmp_path, -1)
+    assert "has left out" in folders.start(SWAP + STACK, tmp_path, -1, code=64).stderr
 
 
 def test_a_run_is_not_made_from_those_that_came_after_it(tmp_path: Path) -> None:
     windows = """
     for seed in words:
         with sbx.exit_on_error(), open_run(f"window{seed}", 2, compress="off") as run:
-            run.solve(**swapping(run, u, int(seed)),
-                      after_step=lambda n: run.keep("image", u * u, *where))
+            keep = (lambda n: run.keep("image", u * u, *where)) if seed == "1" else None
+            run.solve(**swapping(run, u, int(seed)), after_step=keep)
             assert run.statistics().steps_given_up == 0"""
     for seeds in "1 2", "2 3", "3 4", "4 3 2 1":
         told(windows, tmp_path, seeds)

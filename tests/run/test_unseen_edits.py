@@ -66,7 +66,7 @@ def test_an_edit_is_refused_on_any_ranks(case: str, old: float, new: float, word
 
 def test_a_loud_memory_variable_hides_no_yield(tmp_path: Path) -> None:
     assert "a resume needs" in start(tmp_path, "memory", 1)
-    assert "no_inputs" in start(tmp_path, "memory", 2, 64)
+    assert "another result" in start(tmp_path, "memory", 2, 64)
 
 
 def test_a_term_between_the_rungs_shows_in_the_restored_state(tmp_path: Path) -> None:

@@ -169,6 +169,8 @@ struct Identity {
   /// first call in that process on. So it makes none only to keep the result.
   bool keeps_no_exchange = false;
   RouteBits by_route{};  ///< Since version 13.
+  /// Since version 15. The sum of each of `StepProjections::lone_sources`.
+  std::vector<double> lone_sources{};
 
   [[nodiscard]] bool knows_solver() const { return !sizes.empty(); }
   static auto fields(auto& s) {

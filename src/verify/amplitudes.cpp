@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 #include <optional>
 #include <set>
@@ -239,7 +240,33 @@ StepProjections Amplitudes::mark(const LocalSteps& steps,
   };
   if (!empty()) trial_->list_sources(note);
   trial_->subject().comm->broadcast(onsets, 0);
-  return {std::move(sources), project_places(steps, units, onsets)};
+  return {std::move(sources), project_places(steps, units, onsets),
+          project_lone_sources(steps, units, onsets)};
+}
+
+// In a step's sum, a loud source hides a faint one, which may be all that a receiver hears. Each
+// takes a step of its own here, so a long list is not taken whole.
+std::vector<LoneSource> Amplitudes::project_lone_sources(
+    const LocalSteps& steps, std::span<const double> units,
+    std::span<const std::int64_t> onsets) const {
+  constexpr std::size_t kMostSources = 64;
+  std::map<std::int64_t, std::vector<std::size_t>> by_onset;
+  for (std::size_t i = 0; i < onsets.size(); ++i) by_onset[onsets[i]].push_back(i);
+  std::vector<std::size_t> chosen;
+  for (const auto& [onset, sources] : by_onset) {
+    if (onset != kNever && sources.size() > 1)
+      chosen.insert(chosen.end(), sources.begin(), sources.end());
+  }
+  if (chosen.empty()) return {};
+  chosen.resize(std::min(chosen.size(), kMostSources));
+  const auto answers = steps.project_from_rest(chosen.size(), [&](std::size_t i) {
+    std::vector<double> amplitudes(onsets.size());
+    amplitudes[chosen[i]] = std::max(units[chosen[i]], kLeastUnit);
+    trial_->advance(amplitudes);
+  });
+  std::vector<LoneSource> lone;
+  for (std::size_t i = 0; i < chosen.size(); ++i) lone.push_back({onsets[chosen[i]], answers[i]});
+  return lone;
 }
 
 std::vector<Projection> Amplitudes::project_places(const LocalSteps& steps,

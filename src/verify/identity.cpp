@@ -41,6 +41,25 @@ std::optional<std::int64_t> first_build_up(std::span<const Projection> sources,
   return {};
 }
 
+/// The first onset of a source whose answer differs by over `share` of its own size, or `none`.
+/// `sums` has the store's answer for each step.
+std::int64_t first_moved_source(const StepProjections& now, const Identity& stored,
+                                std::span<const double> sums, double share, std::int64_t none) {
+  constexpr double kUnderflow = 1e-35;
+  const auto differs = [=](const Projection& answer, double sum) {
+    return differ(answer.sum, sum, share * std::sqrt(answer.squares) + kUnderflow);
+  };
+  std::int64_t first = none;
+  for (std::size_t n = 0; n < std::min(sums.size(), now.answers.size()); ++n) {
+    if (differs(now.answers[n], sums[n])) first = std::min<std::int64_t>(first, n);
+  }
+  for (std::size_t i = 0; i < std::min(stored.lone_sources.size(), now.lone_sources.size()); ++i) {
+    const auto& [onset, answer] = now.lone_sources[i];
+    if (differs(answer, stored.lone_sources[i])) first = std::min(first, onset);
+  }
+  return first;
+}
+
 }  // namespace
 
 // A weight for each receiver shows two that have changed places.
@@ -146,11 +165,13 @@ Comparison compare_steps(const Subject& subject, const Identity& stored, const S
     const double share =
         std::max(kFloatShare,
                  is_from_rest ? std::min(signature.source_round_off, subject.tolerance / 4) : 0);
-    const auto n =
-        sums.empty() ? std::nullopt
-                     : first_departure(std::span(now).first(count), std::span(sums).subspan(offset),
-                                       stored.by_amplitudes ? 0 : drowned, share);
-    return n.value_or(count);
+    if (sums.empty()) return count;
+    const auto then = std::span(sums).subspan(offset);
+    if (stored.by_amplitudes && is_from_rest)
+      return first_moved_source(*of_steps, stored, then, share, count);
+    return first_departure(std::span(now).first(count), then, stored.by_amplitudes ? 0 : drowned,
+                           share)
+        .value_or(count);
   };
   const auto faint = sums.empty() ? std::nullopt
                                   : first_build_up(std::span(of_steps->sources).first(steps), sums,
@@ -189,7 +210,12 @@ void keep_signature(const Subject& subject, const Signature& signature, Identity
     subject.checkpointer->keep(kept_row(kAnswerField, sums, answer->first(), answer->total()));
   }
   identity.pattern = signature.pattern.keep(subject);
+  identity.lone_sources.clear();
   if (!of_steps) return;
+  for (const LoneSource& source : of_steps->lone_sources)
+    identity.lone_sources.push_back(source.answer.sum);
+  // The ranks' sums may differ in their last digits.
+  if (!of_steps->lone_sources.empty()) subject.comm->broadcast(identity.lone_sources, 0);
   std::vector<double> sums;
   if (subject.comm->rank() == 0) {
     for (const auto* list : {&of_steps->sources, &of_steps->answers})

@@ -37,8 +37,10 @@ bool StepChecks::begin() {
   load_start();
   start_largest_ = state_->largest();
   const Sketch departure = replay_and_find_constants();
+  const bool has_sizes = identity_->knows_solver();
   weigh_arrays();
   require_replay(departure);
+  if (!has_sizes) size_arrays_without_energy();
 
   // A solver that is not affine may not bear a state of rest, so it never gets one.
   if (amplitude_of(start_largest_) == 0) return true;
@@ -191,6 +193,48 @@ void StepChecks::weigh_arrays() {
   }
 }
 
+// A CPML's memory or a memory of Q has a unit of its own, which the energy does not tell. If its
+// size were too small, its round-off would pass for a bend, and its part of a source would hide the
+// other arrays' parts. So its size is what one step puts into it from a probe of the others.
+void StepChecks::size_arrays_without_energy() {
+  constexpr double kLeastRise = 16;
+  constexpr double kOverRoundOff = 1e-3;
+  std::vector<double>& sizes = identity_->sizes;
+  std::vector<double> probed(sizes.size());
+  std::vector<std::size_t> unsized;
+  for (std::size_t array = 0; array < sizes.size(); ++array) {
+    if (findings_->shares[array] > 0) probed[array] = sizes[array];
+    if (findings_->shares[array] == 0 && sizes[array] > 0) unsized.push_back(array);
+  }
+  if (unsized.empty() || std::ranges::max(probed) == 0) return;
+  const auto after = [&](double amplitude) {
+    load_start();
+    if (amplitude > 0) trial_->add_probe(probed, amplitude);
+    trial_->step(identity_->typical_step);
+    return state_->sketch();
+  };
+  const auto amplitude_in = [&](const Sketch& sketch, std::size_t array) {
+    return sketch.norm(array) / std::sqrt(probe_squares(array));
+  };
+  // The probe is as large as the start and the source, so that neither drowns it.
+  const Sketch plain = after(0);
+  double amplitude = 1 / kWideRange;
+  for (std::size_t array = 0; array < sizes.size(); ++array) {
+    if (probed[array] > 0) amplitude = std::fmax(amplitude, amplitude_in(plain, array));
+  }
+  // An array that has risen may feed another.
+  for (bool has_risen = true; std::exchange(has_risen, false) && !unsized.empty();) {
+    const Sketch answer = after(amplitude) - plain;
+    std::erase_if(unsized, [&](std::size_t array) {
+      const double rise = amplitude_in(answer, array) / amplitude;
+      if (!std::isfinite(rise) || !(answer.misfit(array) > kOverRoundOff)) return false;
+      if (rise < kLeastRise) return true;
+      probed[array] = sizes[array] = power_of_two_above(std::min(rise * sizes[array], kWideRange));
+      return has_risen = true;
+    });
+  }
+}
+
 Sketch StepChecks::curvature() {
   const auto after = [this](double factor) {
     load_start();
@@ -245,8 +289,8 @@ void StepChecks::require_same_source() {
   require_replay(source_ - trial_->repeat_source(identity_->typical_step));
 }
 
-// An array with no energy has the least size. So a source that reaches one, as a force does a
-// memory of Q, lifts the lowest rung far over the run's own values. A store's linear step stays so.
+// A source may be far louder in an array with no energy than in the others, and so lift the lowest
+// rung far over the run's own values. A store's linear step stays so.
 std::optional<double> StepChecks::rung_under(double lowest) const {
   if (identity_->source_step || !findings_->driven) return {};
   double amplitude = 1 / kWideRange;

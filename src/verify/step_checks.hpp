@@ -87,6 +87,7 @@ class StepChecks {
   void require_replay(const Sketch& departure) const;
   void require_same_source();
   void weigh_arrays();
+  void size_arrays_without_energy();
   /// Of the result, as the start is scaled.
   Sketch curvature();
   void choose_amplitudes(bool sources_are_known);

@@ -28,11 +28,20 @@ struct Projection {
   static auto fields(auto& s) { return std::tie(s.sum, s.squares); }
 };
 
+/// What one source alone makes of a state at rest.
+struct LoneSource {
+  std::int64_t onset = 0;  ///< The step in which it first fires.
+  Projection answer{};
+  static auto fields(auto& s) { return std::tie(s.onset, s.answer); }
+};
+
 /// Two for each step.
 struct StepProjections {
   std::vector<Projection> sources{};
   std::vector<Projection> answers{};
-  static auto fields(auto& s) { return std::tie(s.sources, s.answers); }
+  /// The first of the sources that share their onset with another, in the order of their onsets.
+  std::vector<LoneSource> lone_sources{};
+  static auto fields(auto& s) { return std::tie(s.sources, s.answers, s.lone_sources); }
 };
 
 /// Collective. Sums each of them over the ranks.

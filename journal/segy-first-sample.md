@@ -4,11 +4,15 @@
 
 | Option | For a step of 1.3 ms |
 | --- | --- |
-| **Round the delay** | Every reader is 0.3 ms early. It is exact for whole milliseconds, within 0.5 ms otherwise, and never worse than before |
+| Round the delay | Every reader is 0.3 ms early. It is exact for whole milliseconds, within 0.5 ms otherwise, and never worse than before |
 | Give the delay revision 1's scalar, at byte 215 | It is right by the standard. But segyio 1.8.3, which Debian 12 has, ignores the scalar, and would begin at 13 ms |
-| Begin with a sample at time 0 | Every reader is right. But sample `n` is then no longer row `n` of `traces.npy`, and programs that rely on that are off by a step in silence |
+| **Begin with a sample at time 0** | Every reader is right. But sample `n` is then no longer row `n` of `traces.npy`, and programs that rely on that are off by a step in silence |
 
-No file can be right for that reader. Sample `n` must be `u` after step `n`, so the first one's time is `dt_s`, and segyio 1.8.3 takes that time from one whole number of milliseconds (`open.py`).
-Resampling to begin on a whole millisecond would break the same rule as the third option. The rest stays a known issue. The textual header has the exact step.
+0.6 chose the first, to keep sample `n` as row `n`, and listed the 0.5 ms as a known issue.
 
-**Test.** `test_segyio_gives_the_times_of_the_samples`.
+**0.7 chooses the third, where the delay cannot hold `dt_s`.** A gather is read by its headers, so its times must be true, and a shift of 0.3 ms is 5 degrees at 50 Hz.
+The field is at rest at time 0, so the added sample is exact. A program that pairs samples with rows meets a trace that is one longer, which shows. With whole milliseconds nothing changes.
+
+A survey skips its finished shots, and would end with gathers of two lengths. So it writes an earlier release's gather again from `traces.npy`, which also serves resampled ones. That replaced the code that patched the headers of 0.5.
+
+**Tests.** `test_segyio_gives_the_times_of_the_samples` and `Folder.AGatherOfAnEarlierReleaseIsWrittenAgain`.

@@ -27,7 +27,6 @@ requirements:
     - asio
     - cli11
     - hdf5
-    - libiconv
     - libnetcdf
     - libsodium
     - libboost-headers

@@ -19,7 +19,7 @@ class Sbx(CMakePackage):  # type: ignore[misc]
     depends_on("fortran", type="build", when="+fortran")
     for library in ("mpi", "fmt@9:", "highway@1.0:", "nlohmann-json", "xxhash", "zstd"):
         depends_on(library)
-    for library in ("asio", "boost", "cli11", "hdf5+cxx+hl", "iconv", "libsodium", "netcdf-c",
+    for library in ("asio", "boost", "cli11", "hdf5+cxx+hl", "libsodium", "netcdf-c",
                     "pmix", "tomlplusplus"):
         depends_on(library, when="+programs")
     for library in ("python@3.11:", "py-pybind11", "py-mpi4py", "py-numpy"):

@@ -7,9 +7,11 @@
 #include <fstream>
 #include <thread>
 
+#include "base/npy_header.hpp"
 #include "file.hpp"
 #include "output/folder.hpp"
 #include "output/segy_traces.hpp"
+#include "output/traces.hpp"
 #include "physics/near_field.hpp"
 
 namespace wave {
@@ -35,21 +37,33 @@ TEST_F(Folder, ARenewedReceiptOf05OutlastsANewStamp) {
   EXPECT_TRUE(Receipts(out_).has("result", "origin"));
 }
 
-TEST_F(Folder, AGatherOf05GetsTheDelayOfANewOne) {
-  fs::create_directory(out_);
-  Problem problem;
-  problem.dt_s = 0.002;
-  problem.receivers.resize(2);
-  SegyTraces traces(out_ / "new", problem, 3);
-  traces.append({3, 2, {1, 2, 3, 4, 5, 6}});
-  traces.finish();
-  const std::string wanted = File::open(out_ / "new").head(5000);
-  std::string bytes = wanted;
-  for (const int at : {3600 + 109, 3600 + 252 + 109}) ASSERT_EQ(std::exchange(bytes[at], 0), 2);
-  const auto old = File::create(out_ / "old");
-  old.write(0, std::as_bytes(std::span(bytes)));
-  copy_with_delays(old, File::create(out_ / "copy"), problem, 3);
-  EXPECT_EQ(File::open(out_ / "copy").head(5000), wanted);
+// Release 0.5 gave no delay, and 0.6 a whole one. Neither had a sample at time 0.
+TEST_F(Folder, AGatherOfAnEarlierReleaseIsWrittenAgain) {
+  const std::vector<double> samples{1, 2, 3, 4, 5, 6};
+  OutputFolder(out_).write(
+      "traces.npy", sbx::base::npy_header(sizeof(double), std::array<std::int64_t, 2>{3, 2}) +
+                        std::string(reinterpret_cast<const char*>(samples.data()), 48));
+  Settings settings;
+  settings.steps = 3;
+  settings.problem.receivers.resize(2);
+  const auto gather = [&](double dt_s) {
+    settings.problem.dt_s = dt_s;
+    SegyTraces traces(out_ / "gather", settings.problem, 3);
+    traces.append({3, 2, samples});
+    traces.finish();
+    return File::open(out_ / "gather").head(5000);
+  };
+  std::string of_0_5 = gather(0.002);
+  for (const int at : {3600 + 109, 3600 + 252 + 109}) ASSERT_EQ(std::exchange(of_0_5[at], 0), 2);
+  const std::string of_0_6 = gather(0.001);
+  for (const auto& [old, dt_s] :
+       {std::pair{of_0_5, 0.002}, {of_0_6, 0.0013}, {of_0_6, 0.0012345}}) {
+    const std::string wanted = gather(dt_s);
+    OutputFolder(out_).write("traces.sgy", old, "origin");
+    renew_gather(out_, settings);
+    EXPECT_EQ(File::open(out_ / "traces.sgy").head(5000), wanted) << dt_s;
+    EXPECT_TRUE(Receipts(out_).has("traces.sgy", "origin"));
+  }
 }
 
 TEST_F(Folder, AStartThatWakesMidWriteCannotPublish) {
@@ -142,10 +156,13 @@ TEST(NearField, GivesSignsOfLifeAsItAddsToALongGather) {
 }
 
 TEST(SegySampling, LeavesStepsThatFitAlone) {
-  const SegySampling sampling(0.0027, 32767);
-  EXPECT_EQ(sampling.interval_us, 2700);
-  EXPECT_EQ(sampling.samples, 32767);
-  EXPECT_EQ(sampling.remark(), "");
+  // The second begins with a sample at time 0.
+  for (const auto& [interval_us, steps] : {std::pair{3000, 32767}, {2700, 32766}}) {
+    const SegySampling sampling(1e-6 * interval_us, steps);
+    EXPECT_EQ(sampling.interval_us, interval_us);
+    EXPECT_EQ(sampling.samples, 32767);
+    EXPECT_EQ(sampling.remark(), "");
+  }
 }
 
 TEST(SegySampling, ResamplesStepsThatDoNot) {
@@ -156,7 +173,8 @@ TEST(SegySampling, ResamplesStepsThatDoNot) {
     EXPECT_TRUE(sampling.whole);
     EXPECT_LE(std::max(sampling.samples, sampling.interval_us), 32767);
     std::vector<double> trace(steps);
-    for (int n = 0; n < steps; ++n) trace[n] = std::sin(0.1 * n);
+    for (int n = 0; n < steps; ++n)
+      trace[n] = std::sin(0.1 * (n + (sampling.starts_at_rest ? 1 : 0)));
     const auto samples = sampling.resample(trace);
     for (std::size_t n = 20; n + 20 < samples.size(); ++n) {
       ASSERT_NEAR(samples[n], std::sin(0.1 * n * sampling.interval_us * 1e-6 / dt_s), 2e-3) << dt_s;

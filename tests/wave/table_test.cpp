@@ -23,8 +23,11 @@ std::string reading(const std::string& text, std::optional<char> decimal = {}) t
 TEST(Table, ReadsWhatASpreadsheetSaves) {
   std::string wide = "\xff\xfe";
   for (const char c : std::string("x_m\tz_m\r\n1250.5\t8\r\n3\t-0.25\r\n")) wide += {c, '\0'};
+  std::string big_endian;
+  for (const char16_t c : std::u16string(u"\ufeffx_m,z_m,\U0001f30a\n1250.5,8,a\n3,\u22120.25,b"))
+    big_endian += {static_cast<char>(c >> 8), static_cast<char>(c)};
   for (const auto& text : std::vector<std::string>{
-           "x_m,z_m\n1250.5,8\n3,-0.25", wide,
+           "x_m,z_m\n1250.5,8\n3,-0.25", wide, big_endian,
            "\xef\xbb\xbfx_m,z_m,,\r\n1250.5,8,,\r\n,,,\r\n3,-0.25,,\r\n",
            "sep=;\rLine 7, \"north\r\rZ (m);X (m)\r8;1250,500\r-0,25;3,000\r",
            "note,x_m,z_m\n\"a, \"\"b\"\"\nc\", \"1250.5\" ,+8\n5\" caf\xe9,3,-2.5E-01\n",
@@ -42,6 +45,7 @@ TEST(Table, NamesTheLineAndTheCause) {
            {"x_m,z_m,X (m)\n1,2,3\n", "line 1: two columns are named x_m"},
            {"Shot ID,x_m,z_m\n1,2,3\n", "line 1: the column \"Shot ID\" is not read"},
            {"x_m,z_m\n", "has no row"},
+           {"\xfe\xff\xd8\x3c\x20\x20", "damaged UTF-16"},
            {"x_m,z_m,n\n1,2,\"a\nb\"\n\n1,\n", "line 5: z_m is empty"},
            {"x_m,z_m\n1,5,2\n", "line 2: it has 3 cells"},
            {"x_m,z_m\n1,\"2\n3,4\n", "line 2: a quote is not closed"},

@@ -98,7 +98,7 @@ def test_receivers_near_a_source_and_in_line_give_the_analytic_traces(
     errors = [relative_error(*pair) for pair in zip(traces.T, truth.T)]
     assert max(errors) < 4e-3, np.round(errors, 4)
     with segyio.open(out / "traces.sgy", ignore_geometry=True) as file:
-        assert np.array_equal(file.trace.raw[:].T, traces)
+        assert np.array_equal(file.trace.raw[:].T[1:], traces)
 
 
 @pytest.mark.parametrize("free_surface", [False, True])
@@ -171,7 +171,7 @@ def test_each_gather_has_its_own_geometry(tmp_path: Path) -> None:
     receivers = "shot,x_m,y_m,z_m\n3,201,139.9,6\n7,85,120.25,6\n12,1,2,3\n3,50.125,99.9,7.5\n"
     out = solve(write_survey(tmp_path, receivers=receivers), tmp_path / "out", [2])
     with segyio.open(out / "shot_0003/traces.sgy", ignore_geometry=True) as file:
-        assert np.array_equal(file.trace.raw[:].T, np.load(out / "shot_0003/traces.npy"))
+        assert np.array_equal(file.trace.raw[:].T[1:], np.load(out / "shot_0003/traces.npy"))
         for byte, values in {9: [3, 3], 37: [50, 121], 41: [-6000, -7500], 49: [93250] * 2,
                              77: [99900] * 2, 81: [201000, 50125]}.items():
             assert file.attributes(byte)[:].tolist() == values
@@ -322,7 +322,7 @@ def test_ranks_share_the_reading_of_a_model_whose_lines_they_cut(tmp_path: Path,
     solve(run_file, tmp_path / "out", [1], steps=1)
     # The store's fingerprint has every speed.
     out = solve(run_file, tmp_path / "out", [3], layout="slabs",
-                model={"file": name, "axes": "zyx"})
+                model={"file": name, "axes": "zyx", "z_starts_at": "top"})
     assert summary(out)["first_step"] == 1
 
 

@@ -1,10 +1,9 @@
 #include "input/table.hpp"
 
 #include <fmt/ranges.h>
-#include <iconv.h>
-
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <boost/locale/encoding_utf.hpp>
 #include <boost/spirit/home/x3.hpp>
 #include <charconv>
 #include <cmath>
@@ -21,20 +20,26 @@ namespace x3 = boost::spirit::x3;
 constexpr std::string_view kSeparators = ",;\t| ";
 constexpr std::int64_t kMostTitleLines = 1000;
 
+/// To UTF-8, given a byte order mark. The C library's converter may not be installed.
+std::string from_utf16(std::string_view bytes, const std::filesystem::path& path) {
+  const std::size_t high = bytes.starts_with('\xff') ? 1 : 0;
+  std::u16string units;
+  for (std::size_t i = 0; i + 1 < bytes.size(); i += 2) {
+    units.push_back(static_cast<char16_t>(static_cast<unsigned char>(bytes[i + high]) << 8 |
+                                          static_cast<unsigned char>(bytes[i + 1 - high])));
+  }
+  // By default, the conversion leaves out what is not valid.
+  using boost::locale::conv::utf_to_utf;
+  auto text = utf_to_utf<char>(units);
+  if (bytes.size() % 2 != 0 || utf_to_utf<char16_t>(text) != units)
+    throw bad_input("{} is damaged UTF-16; save it as UTF-8", path.string());
+  return text;
+}
+
 /// Names and numbers are ASCII, so any encoding that extends ASCII is left as it is.
 std::string plain_text(std::string bytes, const std::filesystem::path& path) {
-  if (bytes.starts_with("\xff\xfe") || bytes.starts_with("\xfe\xff")) {
-    std::string text(2 * bytes.size(), 0);
-    char* from = bytes.data();
-    char* to = text.data();
-    std::size_t from_left = bytes.size();
-    std::size_t to_left = text.size();
-    iconv_t converter = iconv_open("UTF-8", "UTF-16");
-    iconv(converter, &from, &from_left, &to, &to_left);
-    iconv_close(converter);
-    if (from_left > 0) throw bad_input("{} is damaged UTF-16; save it as UTF-8", path.string());
-    bytes = text.substr(0, text.size() - to_left);
-  }
+  if (bytes.starts_with("\xff\xfe") || bytes.starts_with("\xfe\xff"))
+    bytes = from_utf16(bytes, path);
   if (bytes.find('\0') != std::string::npos)
     throw bad_input("{} is not a text file; save it as CSV in UTF-8", path.string());
   for (const auto& [from, to] : {std::pair{"\xef\xbb\xbf", ""},

@@ -8,6 +8,7 @@
 
 #include "base/npy_header.hpp"
 #include "file.hpp"
+#include "model/npy.hpp"
 #include "output/cbor.hpp"
 #include "output/segy_traces.hpp"
 
@@ -92,7 +93,35 @@ template <class T>
 void write_traces(const Team& team, sbx::Run& run, const OutputFolder* folder,
                   const Settings& settings, const std::string& origin, NearField* near_field) {
   write_file<NpyTraces<T>>(team, run, folder, settings, "traces.npy", origin, near_field);
-  write_file<SegyTraces>(team, run, folder, settings, "traces.sgy", origin, near_field);
+  // A release up to 0.6 wrote other headers from the same steps.
+  write_file<SegyTraces>(team, run, folder, settings, "traces.sgy", origin + "-timed", near_field);
+}
+
+void renew_gather(const std::filesystem::path& folder, const Settings& settings) try {
+  if (has_true_times(File::open(folder / "traces.sgy"), settings.problem)) return;
+  const auto array = File::open(folder / "traces.npy");
+  const auto header = parse_npy_header(array.head(kMaxNpyHeaderBytes), folder / "traces.npy");
+  const auto receivers = std::ssize(settings.problem.receivers);
+  const OutputFolder out(folder);
+  SegyTraces gather(out.staged("traces.sgy"), settings.problem, settings.steps);
+  for_each_stretch(receivers, batch_of(settings.steps), [&](auto first, auto count) {
+    sbx::TraceTable batch{.steps = settings.steps, .receivers = count};
+    batch.samples.resize(settings.steps * count);
+    std::vector<std::byte> row(count * header.type.bytes);
+    for (std::int64_t n = 0; n < settings.steps; ++n) {
+      array.read(header.data_offset + (n * receivers + first) * header.type.bytes, row);
+      decode_samples(header.type, row, std::span(batch.samples).subspan(n * count, count));
+    }
+    gather.append(batch);
+  });
+  gather.finish();
+  out.publish("traces.sgy", Receipts(folder).origin_of("traces.sgy"));
+} catch (const sbx::Error& error) {
+  if (error.exit() != sbx::Exit::bad_input) throw;
+  fmt::print(
+      "{} is protected, so its traces.sgy keeps the delay that an earlier release wrote. Its first "
+      "sample is at dt_s\n",
+      folder.string());
 }
 
 template <class T>

@@ -16,6 +16,10 @@ template <class T>
 void write_traces(const Team& team, sbx::Run& run, const OutputFolder* folder,
                   const Settings& settings, const std::string& origin, NearField* near_field);
 
+/// Writes a finished shot's traces.sgy again, from its traces.npy, if an earlier release gave it
+/// wrong times. Only for the root.
+void renew_gather(const std::filesystem::path& folder, const Settings& settings);
+
 /// The item in which version 1 of the items held the traces. It is only loaded, into `run`.
 template <class T>
 sbx::Bytes traces_of_version_1(sbx::Run& run);

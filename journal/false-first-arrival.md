@@ -28,7 +28,7 @@ The forces are that coupling, applied to the source's stencil over `k^2 - (omega
 
 The analytic test has receivers in line along each axis again, at 8.4 to 10.6 cells, under the same 0.4%. The first test's places were never committed. Two that were tried at 7.2 and 7.6 cells gave 1.2 and 0.8% for the shallow source.
 
-**Cost.** Up to 169 lines along each axis, for each source, at 40 bytes a node. So a shot of more than 64 sources goes without. `positions = "nearest"` does too, since its results must stay those of earlier releases.
+**Cost.** Up to 169 lines along each axis, for each source, at 40 bytes a node. So a shot of more than 64 sources went without, [until 0.7](many-sources.md). `positions = "nearest"` goes without, since its results must stay those of earlier releases.
 The example survey's three shots had ratios of 34.4, 33.3 and 26.7, and now 34.6, 32.7 and 27.0. On a busy host their steps took 3.3 to 4.3 ms, and now 3.2 to 3.9, which resolves no cost.
 
 ## Near the source

@@ -22,4 +22,9 @@ std::string request_of_0_5(const Settings& settings, std::uint64_t model_digest)
 void keep_stored_problem(const Team& team, Settings& settings, std::uint64_t model_digest,
                          const std::filesystem::path& out);
 
+/// Refuses to take step 0 of a problem that `keep_stored_problem` has given an earlier release's
+/// flaw: that form is kept only for the sake of its stored steps. Otherwise it names the flaw.
+void admit_start(const Team& team, const Settings& settings, const std::filesystem::path& out,
+                 std::int64_t steps_done);
+
 }  // namespace wave

@@ -76,6 +76,8 @@ struct Problem {
   std::optional<std::int64_t> shot{};  ///< Its number in a survey.
   /// One of those releases began the run. It keeps their stencils and their fingerprint.
   bool as_up_to_0_5 = false;
+  /// A release up to 0.6 began the run, and left out the forces of tails.hpp for its many sources.
+  bool lacks_tails = false;
 
   [[nodiscard]] Vector3 position_m(const Point& point) const {
     Vector3 metres{};

@@ -15,7 +15,7 @@ import pytest
 
 from bench.accuracy import Medium, compare
 from tests.support.mpirun import needs_open_mpi
-from tests.wave.solver import relative_error, solve, start, summary, wait
+from tests.wave.solver import refusal, relative_error, solve, start, summary, wait
 
 HERE = Path(__file__).parent
 RUN = HERE / "run.toml"
@@ -34,7 +34,8 @@ def out(release: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
 
 
 def test_an_exact_start_takes_its_lossy_steps_again(out: Path) -> None:
-    solve(RUN, out, [2, 3], compress="off")
+    assert 'set positions = "nearest"' in refusal(start(RUN, out, [2, 3], compress="off"))
+    solve(RUN, out, [2, 3], compress="off", positions="nearest")
     raw = solve(RUN, out.parent / "raw", [1, 1], compress="off", positions="nearest")
     assert np.array_equal(np.load(out / "traces.npy"), np.load(raw / "traces.npy"))
 
@@ -103,7 +104,8 @@ def test_a_new_folder_gets_snapshots_that_an_unfinished_run_of_0_3_lacks(
         tmp_path: Path, bound: dict[str, float]) -> None:
     shutil.unpack_archive(HERE / "stores-0.3.tar.xz", tmp_path)
     stores = [tmp_path / "a", tmp_path / "b"]
-    film = solve(RUN, tmp_path / "film", [1, 1], stores, snapshot_every_steps=40, **bound)
+    film = solve(RUN, tmp_path / "film", [1, 1], stores, snapshot_every_steps=40,
+                 positions="nearest", **bound)
     assert (summary(film)["first_step"], summary(film)["steps_given_up"]) == (0, 80)
     assert summary(film)["snapshot_steps"] == ([160] if bound else [40, 80, 120, 160])
     late = solve(RUN, tmp_path / "late", [1, 1], stores, steps=120, snapshot_every_steps=100)
@@ -128,7 +130,7 @@ def test_a_result_of_0_3_short_of_its_budget_outlasts_a_new_pass(
     for _ in range(2):
         snapshots = set(out.glob("state_*"))
         job = start(RUN, out, [1, 1], compress="off", steps=300_000, budget_steps=300_000,
-                    snapshot_every_steps=100)
+                    snapshot_every_steps=100, positions="nearest")
         while job.poll() is None and set(out.glob("state_*")) <= snapshots:
             time.sleep(0.01)
         job.send_signal(signal.SIGUSR1)

@@ -14,7 +14,6 @@ namespace {
 
 using std::numbers::pi;
 
-constexpr std::size_t kMostSources = 64;
 /// The width of the Gaussian that keeps the near part of the second derivative.
 constexpr double kNearCells = 3.5;
 constexpr std::int64_t kNearEnd = 30;
@@ -25,25 +24,7 @@ double near_coupling(std::int64_t d) {
   return 2 * sign(d) / d / d * std::exp(-std::pow(d / kNearCells, 2));
 }
 
-/// The far part of minus the second derivative on `period` nodes, by distance. It begins so
-/// smoothly that waves of three nodes or more do not feel it.
-std::vector<double> far_coupling(std::int64_t period) {
-  std::vector<double> far(period);
-  for (std::int64_t d = 1; d < period; ++d) {
-    const double angle = pi * d / period;
-    far[d] = 2 * sign(d) * std::pow(pi / period / std::sin(angle), 2) *
-             (period % 2 == 0 ? 1 : std::cos(angle));
-  }
-  for (std::int64_t d = 1; d < kNearEnd; ++d) {
-    const double near = near_coupling(d);
-    far[d % period] -= near;
-    far[(period - d % period) % period] -= near;
-  }
-  far[0] = -std::accumulate(far.begin() + 1, far.end(), 0.0);
-  return far;
-}
-
-/// That coupling from the source's taps to each of the box's planes.
+/// The far coupling from the source's taps to each of the box's planes.
 std::vector<double> along(const Problem& problem, const Point& point, const Box& box, int axis) {
   const auto far = far_coupling(problem.period(axis));
   std::vector<double> line(box.extent[axis]);
@@ -95,38 +76,24 @@ TailSection across(const Problem& problem, const Point& point, double wavenumber
   return field;
 }
 
-void for_each_on_axis(const Problem& problem, const Source& source, double speed_m_per_s,
-                      const Box& box, int axis,
-                      const std::function<void(std::int64_t, double)>& visit) {
-  const Point& point = source.point;
-  Box bundle{point.node, {1, 1, 1}};
-  bundle.origin[axis] = box.origin[axis];
-  if (problem.grid[axis] == 1 || !is_within_reach(problem.grid, bundle, box)) return;
-  const auto line = along(problem, point, box, axis);
-  const auto field = tail_section(problem, source, speed_m_per_s, axis);
-  const int first = (axis + 1) % 3;
-  const int second = (axis + 2) % 3;
-  for (int i = 0; i < kStencilWidth; ++i) {
-    for (int j = 0; j < kStencilWidth; ++j) {
-      const Tap a = folded(problem, point.node[first] + i - kStencilRadius, first);
-      const Tap b = folded(problem, point.node[second] + j - kStencilRadius, second);
-      const double weight = a.weight * b.weight * field[i][j];
-      Index3 node = box.origin;
-      node[first] = a.node;
-      node[second] = b.node;
-      if (weight == 0 || offset_in(box, node) < 0) continue;
-      for (const double value : line) {
-        if (value != 0) visit(offset_in(box, node), weight * value);
-        ++node[axis];
-      }
-    }
-  }
-}
-
 }  // namespace
 
-bool cancels_tails(const Problem& problem) {
-  return problem.between_nodes && problem.sources.size() <= kMostSources;
+bool cancels_tails(const Problem& problem) { return problem.between_nodes && !problem.lacks_tails; }
+
+std::vector<double> far_coupling(std::int64_t period) {
+  std::vector<double> far(period);
+  for (std::int64_t d = 1; d < period; ++d) {
+    const double angle = pi * d / period;
+    far[d] = 2 * sign(d) * std::pow(pi / period / std::sin(angle), 2) *
+             (period % 2 == 0 ? 1 : std::cos(angle));
+  }
+  for (std::int64_t d = 1; d < kNearEnd; ++d) {
+    const double near = near_coupling(d);
+    far[d % period] -= near;
+    far[(period - d % period) % period] -= near;
+  }
+  far[0] = -std::accumulate(far.begin() + 1, far.end(), 0.0);
+  return far;
 }
 
 double far_symbol(double k) {
@@ -147,10 +114,44 @@ TailSection tail_section(const Problem& problem, const Source& source, double sp
   return section;
 }
 
+bool tail_reaches(const Problem& problem, const Point& source, const Box& box, int axis) {
+  Box bundle{source.node, {1, 1, 1}};
+  bundle.origin[axis] = box.origin[axis];
+  return problem.grid[axis] > 1 && is_within_reach(problem.grid, bundle, box);
+}
+
+void for_each_tail_line(const Problem& problem, const Source& source, double speed_m_per_s,
+                        const Box& box, int axis,
+                        const std::function<void(Index3, double)>& visit) {
+  const Point& point = source.point;
+  const auto field = tail_section(problem, source, speed_m_per_s, axis);
+  const int first = (axis + 1) % 3;
+  const int second = (axis + 2) % 3;
+  for (int i = 0; i < kStencilWidth; ++i) {
+    for (int j = 0; j < kStencilWidth; ++j) {
+      const Tap a = folded(problem, point.node[first] + i - kStencilRadius, first);
+      const Tap b = folded(problem, point.node[second] + j - kStencilRadius, second);
+      const double weight = a.weight * b.weight * field[i][j];
+      Index3 node = box.origin;
+      node[first] = a.node;
+      node[second] = b.node;
+      if (weight != 0 && offset_in(box, node) >= 0) visit(node, weight);
+    }
+  }
+}
+
 void for_each_tail_tap(const Problem& problem, const Source& source, double speed_m_per_s,
                        const Box& box, const std::function<void(std::int64_t, double)>& visit) {
-  for (int axis = 0; axis < 3; ++axis)
-    for_each_on_axis(problem, source, speed_m_per_s, box, axis, visit);
+  for (int axis = 0; axis < 3; ++axis) {
+    if (!tail_reaches(problem, source.point, box, axis)) continue;
+    const auto line = along(problem, source.point, box, axis);
+    for_each_tail_line(problem, source, speed_m_per_s, box, axis, [&](Index3 node, double weight) {
+      for (const double value : line) {
+        if (value != 0) visit(offset_in(box, node), weight * value);
+        ++node[axis];
+      }
+    });
+  }
 }
 
 }  // namespace wave

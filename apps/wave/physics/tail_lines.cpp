@@ -1,0 +1,71 @@
+#include "physics/tail_lines.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "physics/tails.hpp"
+
+namespace wave {
+
+TailLines::TailLines(const Problem& problem, const Box& box, std::span<const double> c2_dt2)
+    : box_(box), has_image_(problem.free_surface) {
+  crossings_[0].resize(box.extent[1]);
+  crossings_[1].resize(box.extent[0]);
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto period = problem.period(axis);
+    const auto far = far_coupling(period);
+    for (auto d = -period; d < period; ++d) coupling_[axis].push_back(far[std::abs(d) % period]);
+    // By all that a section depends on.
+    std::map<std::array<double, 3>, std::size_t> profile_of;
+    for (std::size_t number = 0; number < problem.sources.size(); ++number) {
+      const Source& source = problem.sources[number];
+      if (!tail_reaches(problem, source.point, box, axis)) continue;
+      const double speed = std::sqrt(c2_dt2[number]) / problem.dt_s;
+      const auto [found, is_new] =
+          profile_of.try_emplace({source.point.cells((axis + 1) % 3),
+                                  source.point.cells((axis + 2) % 3), source.peak_hz / speed});
+      if (is_new) found->second = add_section(problem, source, speed, axis);
+      const double scale = 1 / (problem.cell_volume() * speed * speed);
+      for (const auto& [node, weight] : taps(problem, source.point, axis))
+        origins_[axis].push_back({number, found->second, {node, scale * weight}});
+    }
+  }
+}
+
+std::size_t TailLines::add_section(const Problem& problem, const Source& source,
+                                   double speed_m_per_s, int axis) {
+  const auto profile = profiles_.size();
+  profiles_.resize(profile + box_.extent[axis]);
+  for_each_tail_line(problem, source, speed_m_per_s, box_, axis, [&](Index3 node, double weight) {
+    for (int each = 0; each < 3; ++each) node[each] -= box_.origin[each];
+    const Crossing crossing{profile, node[2], weight};
+    if (axis == 2) {
+      columns_.emplace(node[0] * box_.extent[1] + node[1], crossing);
+    } else {
+      crossings_[axis][node[1 - axis]].push_back(crossing);
+    }
+  });
+  return profile;
+}
+
+void TailLines::fire(std::span<const double> wavelets) {
+  // Not by this box's sources alone, since a force of 0 can change the sign of a zero.
+  is_firing_ = !profiles_.empty() && std::ranges::any_of(wavelets, [](double w) { return w != 0; });
+  if (!is_firing_) return;
+  std::ranges::fill(profiles_, 0);
+  for (int axis = 0; axis < 3; ++axis) {
+    const double* from_node_0 = &coupling_[axis][coupling_[axis].size() / 2 + box_.origin[axis]];
+    const auto add = [&](std::size_t profile, std::int64_t node, double weight) {
+      for (std::int64_t i = 0; i < box_.extent[axis]; ++i)
+        profiles_[profile + i] += weight * from_node_0[i - node];
+    };
+    for (const auto& [source, profile, tap] : origins_[axis]) {
+      const double weight = tap.weight * wavelets[source];
+      if (weight == 0) continue;
+      add(profile, tap.node, weight);
+      if (axis == 2 && has_image_) add(profile, -tap.node, -weight);
+    }
+  }
+}
+
+}  // namespace wave

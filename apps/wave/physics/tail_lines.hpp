@@ -1,0 +1,78 @@
+// The forces of tails.hpp for many sources. A list of their nodes would outgrow the field, so they
+// stay a product: a profile along an axis, times a section across it. See journal/many-sources.md.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "physics/stencil.hpp"
+#include "problem.hpp"
+
+namespace wave {
+
+class TailLines {
+ public:
+  /// No forces.
+  TailLines() = default;
+  /// `c2_dt2` is at each source's nearest node.
+  TailLines(const Problem& problem, const Box& box, std::span<const double> c2_dt2);
+
+  /// Sets the forces of a step, given each source's wavelet.
+  void fire(std::span<const double> wavelets);
+
+  /// Calls `visit(offset, force)` for the forces on `count` nodes from `first`, which must be whole
+  /// lines along z. A node's forces come in the same order on any boxes.
+  template <class Visit>
+  void for_each_force(std::int64_t first, std::int64_t count, Visit visit) const {
+    if (!is_firing_) return;
+    const auto depth = box_.extent[2];
+    for (auto line = first / depth; line < (first + count) / depth; ++line) {
+      const std::array place{line / box_.extent[1], line % box_.extent[1]};
+      for (int axis = 0; axis < 2; ++axis) {
+        for (const auto& [profile, z, weight] : crossings_[axis][place[1 - axis]])
+          visit(line * depth + z, weight * profiles_[profile + place[axis]]);
+      }
+      for (auto [column, end] = columns_.equal_range(line); column != end; ++column) {
+        const auto [profile, top, weight] = column->second;
+        for (std::int64_t z = 0; z < depth; ++z)
+          visit(line * depth + z, weight * profiles_[profile + z]);
+      }
+    }
+  }
+
+ private:
+  /// One node of a source's stencil along an axis. Sources in a row share their section, and so add
+  /// to one profile.
+  struct Origin {
+    std::size_t source;
+    std::size_t profile;  ///< Where that begins in `profiles_`.
+    Tap tap;
+  };
+  /// One node of a section.
+  struct Crossing {
+    std::size_t profile;
+    std::int64_t z;  ///< In the box.
+    double weight;
+  };
+
+  /// Returns where the new section's profile begins.
+  std::size_t add_section(const Problem& problem, const Source& source, double speed_m_per_s,
+                          int axis);
+
+  Box box_{};
+  bool has_image_ = false;  ///< Beyond a free surface.
+  bool is_firing_ = false;
+  /// By axis: the far coupling, for distances from minus to plus one period.
+  std::array<std::vector<double>, 3> coupling_;
+  std::array<std::vector<Origin>, 3> origins_;
+  std::vector<double> profiles_;
+  /// The lines along x by their y, and those along y by their x.
+  std::array<std::vector<std::vector<Crossing>>, 2> crossings_;
+  /// The lines along z, by their number in the box.
+  std::multimap<std::int64_t, Crossing> columns_;
+};
+
+}  // namespace wave

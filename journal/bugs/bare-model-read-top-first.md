@@ -1,13 +1,9 @@
-# A model with no vertical coordinate is read top first
+# A model with no vertical coordinate was read top first
 
-Script: `bare_model_read_top_first`. The model that made [models need evidence](models-taken-on-presumption.md) left it.
+**How it showed.** An HDF5 array of water over rock, stored bottom first, gave 3,000 m/s at the top, with exit code 0.
 
-**How it shows.** An HDF5 file has only `vp`, with the bottom first. With no `z_starts_at` the rock is on top, and the exit code is 0.
+**Cause.** HDF5 and netCDF have no convention for that order. With no coordinate, `sbx-wave` took the one that it states for `.npy` files.
 
-**Cause.** The run file's default is the top first, for every format. Nothing in such a file tells it from a sound model whose top is faster.
+**Fix.** Such a file needs `z_starts_at`, as does one whose coordinate only counts nodes.
 
-**Tried.** One line in `Survey::orientation` refuses every such file, and names `z_starts_at`. Of 28 scripts of earlier bugs in model files, 6 then failed, since they need a bare array to be read as the manual of 0.5 has it:
-`section_2d`, `hdf5_filter`, `linked_model_copies`, `stated_units_unread`, `virtual_dataset_in_own_file` and `wrong_cause`. It would also refuse the resume of any run of 0.5 on such a file. It was not kept.
-To go by which end is faster is a guess, which once ran a sea upside down.
-
-**Open.** Set `z_starts_at` for a file that has its bottom first.
+**Test.** `test_it_is_refused_with_the_cause`, for `bare.h5` and `bare.nc`.

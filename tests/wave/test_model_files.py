@@ -19,6 +19,7 @@ Writer = Callable[[Path], object]
 Axis = tuple[str, Array | None, Keys]
 PLAIN: list[Axis] = [("x", None, {}), ("y", None, {}), ("z", None, {})]
 CLASSIC = "NETCDF3_CLASSIC"
+TOP = {"z_starts_at": "top"}
 
 
 def netcdf(values: Array, axes: list[Axis] = PLAIN, kind: str = "NETCDF4",
@@ -112,12 +113,13 @@ GOOD: list[tuple[Keys, Writer]] = [
         CLASSIC, units="meters per second")),
     ({"file": "elevation.nc", "z_starts_at": "top"},
      netcdf(SPEEDS, [*PLAIN[:2], ("z", -Z, {})], "NETCDF3_64BIT_DATA")),
-    ({"file": "unsigned.nc"}, netcdf((SPEEDS * 16).astype("u2").view("i2"), PLAIN, CLASSIC,
-                                     _Unsigned="true", scale_factor=1 / 16)),
-    ({"file": "in_range.nc"}, netcdf(SPEEDS, valid_range=[1500, 4000], missing_value=[-1, -2])),
-    ({"file": "degrees.nc", "spacing": "ignored"},
+    ({"file": "unsigned.nc", **TOP}, netcdf((SPEEDS * 16).astype("u2").view("i2"), PLAIN, CLASSIC,
+                                            _Unsigned="true", scale_factor=1 / 16)),
+    ({"file": "in_range.nc", **TOP},
+     netcdf(SPEEDS, valid_range=[1500, 4000], missing_value=[-1, -2])),
+    ({"file": "degrees.nc", "spacing": "ignored", **TOP},
      netcdf(SPEEDS, [("lon", X / 1e5, {"units": "degrees_east"}), *PLAIN[1:]])),
-    ({"file": "labels.h5"}, labelled(SPEEDS.transpose(2, 0, 1), ["Z", "X", "Y"])),
+    ({"file": "labels.h5", **TOP}, labelled(SPEEDS.transpose(2, 0, 1), ["Z", "X", "Y"])),
     ({"file": "told.npy", "axes": "zxy", "units": "km/s"},
      lambda path: np.save(path, np.asfortranarray(SPEEDS.transpose(2, 0, 1) / 1000))),
     ({"file": "bytes.sgy", "inline_byte": 9, "crossline_byte": 21},
@@ -203,6 +205,8 @@ BAD: list[tuple[str, Writer, str]] = [
     ("no_values.nc", vertical(SPEEDS, "height", None), "has no coordinates"),
     ("terrain.nc", auxiliary(SPEEDS, "depth", Z + X[:, None, None] / 9 + 0 * SPEEDS),
      "depth differs from line to line"),
+    ("bare.h5", plain(vp=RISING), "model.z_starts_at"),
+    ("bare.nc", netcdf(RISING, kind=CLASSIC), "model.z_starts_at"),
     ("disagree.h5", plain(vp=SPEEDS, depth=Z, elevation=Z), "disagree"),
     ("lzf.h5", plain("lzf", vp=SPEEDS), 'needs the HDF5 filter 32000 ("lzf")'),
     ("section.h5", plain(vp=SPEEDS[:, 0]), "set model_grid = [17, 1, 20]"),
@@ -220,7 +224,9 @@ def test_it_is_honoured(tmp_path: Path, model: Keys, write: Writer) -> None:
 def test_it_is_refused_with_the_cause(tmp_path: Path, name: str, write: Writer,
                                       message: str) -> None:
     write(tmp_path / name)
-    run = write_run(tmp_path, {**KEYS, "model": {"file": name}})
+    # Units and values are read last.
+    keys = TOP if "is nan" in message or name in ("slowness.nc", "lzf.h5") else {}
+    run = write_run(tmp_path, {**KEYS, "model": {"file": name, **keys}})
     assert message in refusal(start(run, tmp_path / "out", [1]))
 
 
@@ -258,7 +264,7 @@ def test_a_netcdf_3_file_needs_its_last_value(tmp_path: Path, kind: str, records
         speeds = file.createVariable("vp", "i2", tuple("xyz"))
         speeds.setncatts({"add_offset": 2000.0, "units": "m/s"})
         speeds[:] = SPEEDS
-    run = write_run(tmp_path, {**KEYS, "steps": 1, "model": {"file": "vp.nc"}})
+    run = write_run(tmp_path, {**KEYS, "steps": 1, "model": {"file": "vp.nc", **TOP}})
     solve(run, tmp_path / "whole", [1])
     path.write_bytes(path.read_bytes()[:-2])
     assert "is cut off" in refusal(start(run, tmp_path / "out", [1]))
@@ -292,8 +298,9 @@ SECTION = SPEEDS[:, 0]
     ({"file": "3d.npy"}, lambda path: np.save(path, SPEEDS[:, :1])),
     ({"file": "2d.npy"}, lambda path: np.save(path, np.asfortranarray(SECTION))),
     ({"file": "turned.npy", "axes": "zx"}, lambda path: np.save(path, SECTION.T.copy())),
-    ({"file": "plain.h5"}, plain(vp=SECTION)),
-    ({"file": "turned.h5", "dataset": "vp", "axes": "zyx"}, plain(vp=SECTION.T, vs=SECTION.T)),
+    ({"file": "plain.h5", **TOP}, plain(vp=SECTION)),
+    ({"file": "turned.h5", "dataset": "vp", "axes": "zyx", **TOP},
+     plain(vp=SECTION.T, vs=SECTION.T)),
     ({"file": "named.nc"}, netcdf(SECTION.T[::-1], [("elev", Z, {}), ("offset", X, {})], CLASSIC))])
 def test_a_section_is_extruded(tmp_path: Path, model: Keys, write: Writer) -> None:
     run = write_run(tmp_path, KEYS)

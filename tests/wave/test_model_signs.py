@@ -298,8 +298,11 @@ LACKING: dict[str, tuple[Writer, str]] = {
 
 
 def run(folder: Path, model: Keys) -> tuple[int, str]:
+    """A file with no vertical coordinate, and no sign against it, has its top first."""
     process = start(write_run(folder, KEYS), folder / "out", [2], model=model)
     errors = process.communicate(timeout=120)[1]
+    if "no coordinate says which end of z" in errors and "z_starts_at" not in model:
+        return run(folder, model | TOP)
     return process.returncode, errors
 
 

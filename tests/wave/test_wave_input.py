@@ -54,6 +54,7 @@ def with_speed(value: float) -> Writer:
 
 
 BY_INLINE = [(i, j) for i in range(17) for j in range(15)]
+TOP = {"z_starts_at": "top"}
 GOOD: list[tuple[dict[str, str], Writer]] = [
     ({"file": "big_endian.npy"}, npy(SPEEDS.astype(">f8"))),
     ({"file": "fortran.npy"}, npy(np.asfortranarray(SPEEDS), (2, 0))),
@@ -61,10 +62,10 @@ GOOD: list[tuple[dict[str, str], Writer]] = [
     ({"file": "longs.NPY"}, npy(np.asfortranarray(SPEEDS.astype(">i8")))),
     ({"file": "floats.bin"}, SPEEDS.astype("<f4").tofile),
     ({"file": "speeds", "format": "raw", "dtype": ">i2"}, SPEEDS.astype(">i2").tofile),
-    ({"file": "only.h5"}, hdf5({"earth/vp": SPEEDS.astype(">i4"), "x": np.arange(17)})),
-    ({"file": "two.h5", "dataset": "b/vp"}, hdf5({"a": SPEEDS / 2, "b/vp": SPEEDS})),
-    ({"file": "packed.h5"}, hdf5({"vp": (2 * (SPEEDS - 1000)).astype("i2")}, scale_factor=[0.5],
-                                 add_offset=1000, _FillValue=-1)),
+    ({"file": "only.h5", **TOP}, hdf5({"earth/vp": SPEEDS.astype(">i4"), "x": np.arange(17)})),
+    ({"file": "two.h5", "dataset": "b/vp", **TOP}, hdf5({"a": SPEEDS / 2, "b/vp": SPEEDS})),
+    ({"file": "packed.h5", **TOP}, hdf5({"vp": (2 * (SPEEDS - 1000)).astype("i2")},
+                                        scale_factor=[0.5], add_offset=1000, _FillValue=-1)),
     ({"file": "ibm.sgy"}, segy(BY_INLINE)),
     ({"file": "crosslines.segy"}, segy(sorted(BY_INLINE, key=lambda c: c[1]), "i4", 2, "little")),
     ({"file": "descending.sgy"}, segy(BY_INLINE[::-1], "i2", 3)),
@@ -130,7 +131,7 @@ def test_a_run_file_from_windows_reads_the_same(tmp_path: Path, clean_traces: by
 def test_a_bad_model_gets_one_message(tmp_path: Path, name: str, write: Writer,
                                       message: str) -> None:
     write(tmp_path / name)
-    run = write_run(tmp_path, {**KEYS, "model": {"file": name}})
+    run = write_run(tmp_path, {**KEYS, "model": {"file": name, **(TOP if ".h5" in name else {})}})
     assert message in refusal(start(run, tmp_path / "out", [2, 2]))
     assert not (tmp_path / "out").exists()
 

@@ -87,6 +87,26 @@ def test_a_restart_keeps_the_tables_and_the_wavelet(tmp_path: Path, disks: list[
         assert exact_outputs(out / shot.name) == exact_outputs(shot)
 
 
+@pytest.mark.parametrize("edit", ["run file", "table"])
+def test_spares_with_disks_of_their_own_find_the_inputs_in_the_archive(
+        tmp_path: Path, disks: list[Path], monkeypatch: pytest.MonkeyPatch, edit: str) -> None:
+    run = write_survey(tmp_path, steps=20, checkpoint_every_s=600, archive="archive")
+    out = tmp_path / "out"
+    whole = solve(run, tmp_path / "whole", [1], archive="")
+    restart_on(disks[0], monkeypatch)
+    fail_at_the_end(run, out, out / "shot_0003/traces.npy")
+    shutil.rmtree(out)
+    if edit == "table":
+        (tmp_path / "shots.csv").write_text("shot,x_m,y_m,z_m\n99,1,2,3\n")
+    else:
+        run.write_text(run.read_text().replace("steps = 20", "steps = 7"))
+    restart_on(disks[1], monkeypatch)
+    solve(run, out, [2, 1])
+    for shot in whole.glob("shot_*"):
+        assert exact_outputs(out / shot.name) == exact_outputs(shot)
+    assert not (tmp_path / "archive/.inputs").exists()
+
+
 def test_spares_with_no_copy_refuse_an_edited_run_file(tmp_path: Path, disks: list[Path],
                                                        monkeypatch: pytest.MonkeyPatch) -> None:
     keys, out = KEYS | {"checkpoint_every_s": 600}, tmp_path / "out"
@@ -126,7 +146,7 @@ def test_a_file_that_the_model_refers_to_is_compared(disks: list[Path], way: str
         with h5py.File(disk / "speeds.h5", "w") as file:
             file["vp"] = speeds + change
     (disks[1] / "model.h5").write_bytes((disks[0] / "model.h5").read_bytes())
-    model = 'model={file = "model.h5", dataset = "vp"}'
+    model = 'model={file = "model.h5", dataset = "vp", z_starts_at = "top"}'
     assert f"{other} differs between the machines" in refusal(start_on(disks, model))
     (disks[1] / other).write_bytes((disks[0] / other).read_bytes())
     wait(start_on(disks, model))

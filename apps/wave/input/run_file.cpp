@@ -5,10 +5,14 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <chrono>
+#include <cstdio>
 #include <fstream>
+#include <future>
 #include <iterator>
 #include <new>
 #include <nlohmann/json.hpp>
+#include <thread>
 #include <utility>
 
 #include "file.hpp"
@@ -21,7 +25,7 @@ namespace fs = std::filesystem;
 
 /// Stands in place of the files, for the rest of the job.
 constexpr std::string_view kFinished = "finished";
-/// In `--out`, for spares that take over after every machine with a copy is lost.
+/// In `--out` and the archive, for spares that take over after every machine with a copy is lost.
 constexpr const char* kSharedCopy = ".inputs";
 
 std::string read_copy(const std::string& path) {
@@ -36,6 +40,16 @@ void write_copy(const std::string& path, std::string_view text) {
   std::error_code ignored;
   if (std::ofstream(staged) << text << std::flush) fs::rename(staged, path, ignored);
   fs::remove(staged, ignored);
+}
+
+/// An archive's disk may hang, which must not hold the job up. `work` may outlive the call.
+template <class Work>
+std::string with_patience(Work work) {
+  constexpr std::chrono::seconds kPatience{2};
+  std::packaged_task<std::string()> task(std::move(work));
+  auto result = task.get_future();
+  std::thread(std::move(task)).detach();
+  return result.wait_for(kPatience) == std::future_status::ready ? result.get() : "";
 }
 
 void require_same_overrides(const Team& team, const std::string& overrides) {
@@ -132,19 +146,31 @@ RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
   // Within one start, only a script gives the command again.
   const auto head = fmt::format("{}\n{}\n", command, variable("SBX_JOB_START"));
   const bool is_scripts = team.max(copy == kFinished || copy.starts_with(head) ? 1 : 0) > 0;
-  const auto holder = static_cast<int>(team.max(copy.empty() || is_scripts ? -1 : team.rank()));
+  auto holder = static_cast<int>(team.max(copy.empty() || is_scripts ? -1 : team.rank()));
 
   std::string packed;
   std::vector<std::string> files;
+  const auto parse = [&] {
+    settings_ = parse_once(team, team.is_root() ? files.at(0) : "", path, overrides);
+    const auto& archive = settings_.options.checkpoint.archive;
+    archived_copy_ = shared_copy_.empty() || archive.empty() ? "" : archive / kSharedCopy;
+  };
+  if (holder < 0) {
+    files = {read_alike(team, path)};
+    parse();
+    // Only the run file says where the archive is.
+    if (!archived_copy_.empty() && !is_scripts)
+      copy = with_patience([archived = archived_copy_] { return read_copy(archived); });
+    if (team.max(!is_scripts && copy.starts_with(command) && !copy.starts_with(head) ? 1 : 0) > 0)
+      holder = 0;
+  }
   if (holder >= 0) {
     packed = team.give_to_machines(copy.substr(copy.find('\n', command.size() + 1) + 1), holder);
     team.agree([&] {
       if (team.is_root()) nlohmann::json::from_cbor(packed).get_to(files);
     });
-  } else {
-    files = {read_alike(team, path)};
+    parse();
   }
-  settings_ = parse_once(team, team.is_root() ? files.at(0) : "", path, overrides);
   const auto tables = tables_of(settings_);
   if (holder < 0) {
     for (const TableFile* table : tables) files.push_back(read_table_alike(team, table->path));
@@ -158,14 +184,25 @@ RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
 }
 
 void RunFile::note_begun() const {
-  if (!shared_copy_.empty() && !std::exchange(has_begun_, true))
-    write_copy(shared_copy_, read_copy(own_copy_));
+  if (shared_copy_.empty() || std::exchange(has_begun_, true)) return;
+  const auto copy = read_copy(own_copy_);
+  write_copy(shared_copy_, copy);
+  if (archived_copy_.empty()) return;
+  with_patience([archived = archived_copy_, copy] {
+    write_copy(archived, copy);
+    return std::string();
+  });
 }
 
 void RunFile::note_finished() const {
   write_copy(own_copy_, kFinished);
   std::error_code ignored;
   fs::remove(shared_copy_, ignored);
+  if (archived_copy_.empty()) return;
+  with_patience([archived = archived_copy_] {
+    std::remove(archived.c_str());
+    return std::string();
+  });
 }
 
 }  // namespace wave

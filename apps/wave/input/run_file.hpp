@@ -25,8 +25,9 @@ class RunFile {
 
  private:
   Settings settings_;
-  std::string own_copy_;     ///< Where the files are kept, on the first rank of each machine.
-  std::string shared_copy_;  ///< On the root.
+  std::string own_copy_;       ///< Where the files are kept, on the first rank of each machine.
+  std::string shared_copy_;    ///< On the root.
+  std::string archived_copy_;  ///< On the root, since each machine may have its own `--out`.
   mutable bool has_begun_ = false;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/environment.hpp"
 #include "codec/field/field_codec.hpp"
 #include "sbx/error.hpp"
 #include "series/steps.hpp"
@@ -37,9 +38,23 @@ void for_each_record(const checkpoint::Catalog& catalog, const checkpoint::Manif
   }
 }
 
+/// Release 0.5 of sbx-wave added terms only to its files, and its stores do not say whether it had.
+void require_no_lost_terms(const checkpoint::Manifest& manifest) {
+  constexpr std::byte kRecordOf05{13};
+  const Buffer& record = manifest.summary.ledger;
+  if (!manifest.fingerprint.starts_with("sbx-wave ") || record.empty() ||
+      record[0] != kRecordOf05 || base::environment_text("SBX_RAW_TRACES") == "1")
+    return;
+  throw Error(Exit::bad_input,
+              "release 0.5 saved these traces without the correction that sbx-wave makes near a "
+              "source. Read the run's traces.npy, which has it. If the run had positions = "
+              "\"nearest\", which was the default with no tables, there is none to make: set "
+              "SBX_RAW_TRACES=1");
+}
+
 void add_known_terms(const checkpoint::Catalog& catalog, const checkpoint::Manifest& manifest,
                      TraceTable& table) {
-  if (pieces_of(manifest, run::kKnownTermsItem).empty()) return;
+  if (pieces_of(manifest, run::kKnownTermsItem).empty()) return require_no_lost_terms(manifest);
   const bool is_float32 = std::ranges::all_of(table.samples, run::fits_a_float);
   std::int64_t covered = 0;
   for_each_record(catalog, manifest, run::kKnownTermsItem, [&](const Buffer& record) {

@@ -231,3 +231,22 @@ def test_what_passes_can_be_resumed(site: Path, seed: int) -> None:
     start = solver.start(site / "run.toml", site / "out", [1] * 4, stores_in(site / "local"),
                          steps=25, **keys)
     assert "resuming from the checkpoint of step 20" in solver.wait(start)
+
+
+@pytest.mark.parametrize("options", [[], ["--format", "hdf5", "--json"]], ids=["npy", "hdf5"])
+def test_an_export_to_the_standard_output_has_only_the_array(site: Path,
+                                                             options: list[str]) -> None:
+    command = ["sbx", "export", "own", *options, "--out"]
+    subprocess.run([*command, "file"], check=True)
+    piped, whole = subprocess.check_output([*command, "/dev/stdout"]), (site / "file").read_bytes()
+    assert len(piped) == len(whole) and (piped[:8], piped[-99:]) == (whole[:8], whole[-99:])
+
+
+def test_an_export_is_what_its_name_says(site: Path) -> None:
+    for name, magic in ("u.npy", b"\x93NUMPY"), ("u.H5", b"\x89HDF"), ("u.hdf5", b"\x89HDF"):
+        sbx("export", "own", "--out", name)
+        assert (site / name).read_bytes().startswith(magic)
+    for name in "v.sgy", "v.nc", "v.npy.gz":
+        assert ".npy, .h5 or .hdf5" in sbx("export", "own", "--out", name, code=64)
+    assert "cannot hold npy" in sbx("export", "own", "--out", "v.h5", "--format", "npy", code=64)
+    assert not list(site.glob("v.*"))

@@ -34,7 +34,10 @@ def raws(tmp_path_factory: pytest.TempPathFactory) -> dict[str, Path]:
             for positions in ("nearest", "exact")}
 
 
-def test_its_stores_and_archives_export_whole(root: Path) -> None:
+def test_its_stores_and_archives_export_whole(release: str, root: Path,
+                                              monkeypatch: pytest.MonkeyPatch) -> None:
+    if release == "0.5":
+        monkeypatch.setenv("SBX_RAW_TRACES", "1")  # Its positions are at their nearest nodes.
     expected = json.loads((root / "exports.json").read_text())
     assert {key: exported(root, key) for key in expected} == expected
     for stores in {key.split(":")[0] for key in expected}:

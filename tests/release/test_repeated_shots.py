@@ -31,6 +31,8 @@ def test_a_finished_run_of_0_5_gets_its_near_field_into_the_store(tmp_path: Path
     shutil.unpack_archive(HERE.parent / "shallow-0.5.tar.xz", tmp_path)
     out, exported = tmp_path / "out", tmp_path / "exported.npy"
     manifests = []
+    refused = run([BUILD / "bin/sbx", "export", out, "--item", "traces", "-o", exported], 64)
+    assert "without the correction" in refused.stderr
     for _ in range(2):
         result = run(["env", "SBX_MACHINE=m0", BUILD / "bin/sbx-wave",
                       HERE.parent / "shallow.toml", "--out", out, "--set", "steps=25"])

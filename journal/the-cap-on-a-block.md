@@ -26,3 +26,18 @@ But a single mode went from 8.2 to 4.1 times fewer bytes than raw, and the spong
 - One more read of each input, and one reduction, so a lossy step waits for the slowest rank anywhere. On 32 small machines all waits for sums once took 5% of a step. This one was not measured on real machines.
 - A field that fades keeps its bits, and so does a short run. With the forecast, `thin_fast_plate_at_a_cut` went from 29 to 23 times fewer bytes than raw, and a shot of 3,000 steps that had long faded from 51 to 15.
 - Rough test steps between real ones keep the cap too. Those before the first real step and after the last have only their declared bounds.
+
+## A false alarm
+
+A model that tested 0.6 reported blocks at 3.25e-4 of the field's rms, in water with a sponge, on 96 x 48 x 32 and two ranks. It took that rms from the values in `SBX_HISTORY`, which are only those that cross.
+On two ranks they are half of the field: one band along z from each block. A wave that is mostly in the band that stays at home makes them far quieter than the field.
+
+We printed each band's squares in that run, and matched them to the recorded chunks, within 2e-7. Every 61st exchange was recorded.
+
+| Exchange | The worst block's error, over the rms of what crosses | Over the field's rms |
+| --- | --- | --- |
+| 610 | 4.82e-4 | 1.80e-4 |
+| 915, the one reported | 3.25e-4 | 1.81e-4 |
+| The worst of all 32 real ones | 4.82e-4 | 1.85e-4 |
+
+So the cap held, and nothing was changed. A cap by what crosses was not built: it would spend full precision on a faint rim while the wave is inside one block.

@@ -13,4 +13,9 @@ Script: `first_result_by_the_fields_plan`. The model that mended [the other kept
 | Make a use real if its bits are new | Ranks would have to agree inside `start`, which must not wait |
 | Refuse a step that ignores an exchange's result | A sound step does so when it gathers a value to print |
 
-**Open.** A plan of its own for the pattern avoids it. So does an exchange before `solve`.
+**Fix.** When a step adds a use of a plan, each older use of that plan delivers loud noise once, in a local step. If the result has the same bits, the step has ignored that use, and is refused.
+That is the second option above, narrowed to the one step in which a copy can have been taken. It costs a local step for each older use. A sound step is still refused if it ignores such a result just then.
+
+**Test.** `test_a_copy_kept_from_an_older_use_of_its_plan_is_refused`.
+
+A plan of its own for the pattern avoids the refusal. So does an exchange before `solve`.

@@ -1,5 +1,7 @@
 #include "verify/local_steps.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -58,10 +60,37 @@ exchange::Echo LocalSteps::call(std::int64_t n, const Step& load, double amplitu
   };
   exchange::Echo echo = once();
   for (; echo.has_new_uses; echo = once()) {
+    const auto doubted = exchanger.uses_before_new_ones();
     if (compare) compare(echo, once());
     exchanger.admit_new_uses();
+    require_results_used(n, load, amplitude, doubted);
   }
   return echo;
+}
+
+// A step that has kept a copy no longer reads what that use delivers.
+void LocalSteps::require_results_used(std::int64_t n, const Step& load, double amplitude,
+                                      std::span<const exchange::Use> uses) const {
+  if (uses.empty()) return;
+  const auto result = [&](std::optional<exchange::Use> spoiled) {
+    load();
+    const exchange::Echo echo = locally(amplitude, [&] {
+      if (spoiled) trial_->exchanger().spoil(*spoiled, loud());
+      trial_->step(n);
+    });
+    return std::pair(trial_->state().digest(), echo.exchanges);
+  };
+  const auto plain = result({});
+  for (const exchange::Use use : uses) {
+    if (trial_->subject().comm->any(result(use) != plain)) continue;
+    remove_log();
+    throw Error(Exit::bad_input,
+                fmt::format("step {} uses a plan more often than the steps before, and ignores "
+                            "what one of those exchanges delivers. If it keeps the first result, "
+                            "that was of test values. Make that exchange before the loop, "
+                            "or give it a plan of its own",
+                            n));
+  }
 }
 
 exchange::Echo LocalSteps::with_state(exchange::Echo echo) const {

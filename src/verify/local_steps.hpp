@@ -75,6 +75,8 @@ class LocalSteps {
 
  private:
   [[nodiscard]] bool in_float() const { return trial_->subject().precision > 1e-10; }
+  void require_results_used(std::int64_t n, const Step& load, double amplitude,
+                            std::span<const exchange::Use> uses) const;
   void add_to(Projection& projection, std::size_t array, double amplitude) const;
 
   Trial* trial_;

@@ -139,3 +139,33 @@ def test_node_numbers_arrive_whole_in_test_steps(tmp_path: Path, compress: str) 
         assert (run.statistics().error_estimate > 0) == (words[0] == "always")"""
     for last_step in "60", "100":
         mpirun([PYTHON, "-c", program, tmp_path, compress, last_step], (1, 1), env=PRELOAD)
+
+
+# It sends node numbers in the same call as its field, which it moves to the other rank.
+BESIDE_THE_FIELD = """
+    del os.environ["SBX_STORE"]
+    u = np.random.default_rng(comm.rank).normal(size=(16, 32, 32)).astype(words[0]) * 1e4
+    first, nodes = u.copy(), np.arange(100001, 100257).reshape(2, -1).astype(u.dtype)
+    def step(n):
+        comm.Alltoall(sent := np.concatenate([u.reshape(2, -1), nodes], 1), got := 0 * sent)
+        u[...] = got[:, :-128].reshape(u.shape)
+        assert (got[:, -128:] == nodes[comm.rank]).all()
+    with sbx.exit_on_error(), sbx.Run(comm, steps=30, compress="always", block_tolerance=1e-3,
+                                      progress=False) as run:
+        run.protect_field("u", u, (32, 32, 32), ((16 * comm.rank, 0, 0), u.shape))
+        if "untested" in words:
+            run.no_test_steps()
+        run.solve(step, lambda: float(np.sum(u * u)))
+        assert 0 < np.linalg.norm(u - first) < 1e-2 * np.linalg.norm(first)"""
+
+
+@needs_open_mpi
+@pytest.mark.parametrize("kind", ["float64", "float32"])
+def test_node_numbers_arrive_whole_under_a_block_tolerance(tmp_path: Path, kind: str) -> None:
+    mpirun([PYTHON, "-c", PRELUDE + BESIDE_THE_FIELD, tmp_path, kind], (1, 1), env=PRELOAD)
+
+
+@needs_open_mpi
+def test_calls_that_no_test_step_can_survey_get_no_block_tolerance(tmp_path: Path) -> None:
+    command: Command = [PYTHON, "-c", PRELUDE + BESIDE_THE_FIELD, tmp_path, "float64", "untested"]
+    assert "node numbers" in mpirun(command, (1, 1), 64, PRELOAD).stderr

@@ -105,6 +105,12 @@ def test_a_validated_step_that_has_kept_a_copy_is_refused(tmp_path: Path) -> Non
     assert "step 200 made other exchanges" in said
 
 
+@pytest.mark.parametrize("unit", ["1", "1e-9"])
+def test_a_copy_kept_from_an_older_use_of_its_plan_is_refused(tmp_path: Path, unit: str) -> None:
+    program = PRELUDE + KEPT.replace("exchange(pattern,", f"exchange({unit} * pattern,")
+    assert "a plan of its own" in start(program, tmp_path, "ahead", "shared", code=64).stderr
+
+
 def test_an_iteration_on_the_true_residual_ends_in_rough_steps(tmp_path: Path) -> None:
     start(PRELUDE + IMPLICIT, tmp_path)
 

@@ -24,5 +24,4 @@ with sbx.exit_on_error(), sbx.Run(comm, steps=1, progress=False) as run:
         comm.send("a halo", 0)
     elif not early:
         comm.recv(source=1)
-    run.finish()
 result(comm.allreduce((lines == field[:, columns.origin[1] :][:, :64]).all(), MPI.LAND), "it ended")

@@ -26,13 +26,12 @@ with sbx.exit_on_error():
                      checkpoint_archive=f"shared/shot{shot}" * number("archives", 1), checkpoint_fingerprint=f"shot{shot}") as run:
             run.protect_field("u", u, *where); run.no_inputs()
             frames = sbx.Series(run, "frames", u.dtype, *where)
-            began = run.begin(sources=lambda n: [1.0 + shot], advance=lambda s: np.add(u, s[0], out=u), energy=lambda: float(np.sum(u * u)))
-            if comm.rank == 0: print("began", shot, began, flush=True)
-            while run.step():
-                if run.steps_done() % 4 == 0: frames.append(run.steps_done(), u)
-                if shot == number("stops_in", -1) and run.steps_done() == 5: os.kill(os.getpid(), signal.SIGUSR1)
+
+            def after_step(n):
+                if n % 4 == 0: frames.append(n, u)
+                if shot == number("stops_in", -1) and n == 5: os.kill(os.getpid(), signal.SIGUSR1)
                 time.sleep(number("ms", 10) / 1000)
-            run.finish()
+            run.solve(sources=lambda n: [1.0 + shot], advance=lambda s: np.add(u, s[0], out=u), energy=lambda: float(np.sum(u * u)), after_step=after_step)
             assert (u == steps * (1 + shot)).all() and (frames.read(4) == 4 * (1 + shot)).all(), "WRONG"
             run.keep("late", -u, *where)
         comm.Barrier()

@@ -1,19 +1,10 @@
-"""Takes both runs' steps, and then any of: rising, erase, own_loop."""
+"""Takes both runs' steps, and then any of: rising, erase."""
 PROGRAM = '''
 steps = int(words[0])
 with sbx.exit_on_error(), open_run("forward", steps, compress="off") as forward:
     wave = Wave(forward)
     frames = sbx.Series(forward, "frames", np.float64, GRID, box)
-    if "own_loop" in words:
-        first = forward.restore()
-        forward.calibrate(wave.step, wave.energy, last_step=steps)
-        for n in range(first, steps):
-            wave.step(n)
-            frames.append(n + 1, wave.u)
-            forward.end_step()
-        forward.finish()
-    else:
-        forward.solve(**wave.solver(after_step=lambda n: frames.append(n, wave.u)))
+    forward.solve(**wave.solver(after_step=lambda n: frames.append(n, wave.u)))
     with open_run("reader", steps - 10, compress="off") as run:
         back, image = Wave(run, at=(8, 4, 4)), np.zeros(box.extent)
         run.protect_image("image", image, GRID, box)

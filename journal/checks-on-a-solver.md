@@ -126,8 +126,8 @@ sbx tests what it can, and refuses a program that fails. It cannot be sure to se
    resuming needs a fingerprint. An edit that is undone before a save is not seen.
 4. A [body](../docs/loops.md) reads nothing undeclared that differs between two starts, and sums only into protected memory. What it does depends only on
    `steps_done` and protected memory, and not on a counter that a restart resets.
-5. [`end_here`](../docs/loops.md#leaving-the-loop-early) comes after a whole body, and never from a handler, a `finally` or a destructor.
-6. [`end_step`](../docs/loops.md#a-loop-that-sbx-does-not-step) comes after all of its step's changes to protected memory. sbx sees a breach only if the last step has one.
+5. `end_here` comes after a whole body, and never from a handler, a `finally` or a destructor.
+6. `end_step` comes after all of its step's changes to protected memory. sbx sees a breach only if the last step has one.
 7. What you declare is true:
 
    | Declaration | It says that |

@@ -107,7 +107,7 @@ with other environment variables than the rest have, all exit with 70. Variables
 | 64 | Bad input | Only [without spares](../docs/failures.md#when-a-job-gives-up) that have just joined |
 | 65 | The run may be outside its tolerance | Never |
 | 66 | Another job has the store | Never |
-| 75 | Stopped on a signal or the wall-time limit, or [for a second pass](../docs/loops.md#holding-the-loop) | Give the command again |
+| 75 | Stopped on a signal or the wall-time limit, or for a second pass | Give the command again |
 | 70 | A rank halted on a damaged block, a lost peer or failing disks. Or too few machines within `--wait`, repeated stalls, or a stop that could not save | A rank's, up to `--max-failures`. The others are final |
 | Any other | A rank's own code, or 128 + its signal | [Twice](../docs/failures.md#when-a-job-gives-up), if it is a bug that repeats |
 

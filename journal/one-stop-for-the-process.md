@@ -47,7 +47,7 @@ The later one is refused if they have the same folder, or if their protected arr
 
 On a stop, each run saves and archives, and then waits for the other threads' runs to do so. So whichever thread ends the job, 75 holds for all, and if one of them fails, all give 70.
 The wait lasts at most 60 s (`SBX_STOP_PATIENCE_S`), or until the wall-time limit. A run that has not stopped by then loses its steps since its last save, and makes the code 70 if it has an archive.
-That is what happens to a run whose thread is waiting for a worker's run. Finish it first, or solve [the inner run](../docs/turns.md#a-run-inside-another) on the same thread.
+That is what happens to a run whose thread is waiting for a worker's run. Finish it first, or solve the inner run on the same thread.
 
 ### Stopping
 
@@ -57,4 +57,4 @@ In a job with [teams](../docs/cluster.md#teams) it waits for the rank's next run
 Runs on [other threads](../docs/bytes.md#runs-on-several-threads) stop together.
 While a finished run is open, the signal waits for its next `recall`, read of a frame or `heed_stop`. A stop also ends a wait for absent machines, with 70 if the run has an archive.
 
-For a stop inside a run that another one solves in its loop, see [a run inside another](../docs/turns.md#a-run-inside-another).
+For a stop inside a run that another one solves in its loop, see a run inside another.

@@ -92,6 +92,6 @@ A task that needs an answer and gets none is refused.
 
 ### With no energy
 
-With `energy=.false.` the run is exact unless it has a [`block_tolerance`](../docs/nonlinear.md), and the loop is [one on `end_step`](../docs/loops.md#a-loop-that-sbx-does-not-step) whose checkpoints always stand for its top. The step may be nonlinear.
+With `energy=.false.` the run is exact unless it has a [`block_tolerance`](../docs/nonlinear.md), and the loop is one on `end_step` whose checkpoints always stand for its top. The step may be nonlinear.
 sbx does not compare that solver with the store's. So it resumes only under sbx's launcher or with a fingerprint.
 It gets test steps only if it has ghost cells: a few at each resume, which show that the step fills them.

@@ -31,7 +31,7 @@ After a failure each team resumes from its own checkpoint, so two teams may resu
 Without that word, a run with a store on a part of the job's ranks is refused at its first step, with 64. That holds under any launcher, for a held loop, a loop on `end_step`, and `solve` with an `after_step`. Two kinds of run need no word:
 
 - `solve` with no `after_step`.
-- A run that [takes turns](../docs/turns.md) with a run on all the job's ranks. Use this for teams that are coupled. Begin the run on all ranks first.
+- A run that takes turns with a run on all the job's ranks. Use this for teams that are coupled. Begin the run on all ranks first.
 
 ### Teams and lost machines
 

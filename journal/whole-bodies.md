@@ -78,7 +78,7 @@ the last checkpoint. `finish` then throws the failure again, and so does that of
 exception is refused as bad input. An error from an exchange, a transform or an operator ends the `Run` also outside a step, and also if you catch it, since other ranks may be waiting in that call.
 
 The same holds if `finish`, `audit` or `end_here` is called in the handler, the `finally` or the destructor of an exception that has left your loop, since the work
-after the last step may be half done. Those calls then throw `halted`. To end a run early, [leave its loop and call `end_here`](../docs/loops.md#leaving-the-loop-early).
+after the last step may be half done. Those calls then throw `halted`. To end a run early, leave its loop and call `end_here`.
 
 ### A second pass
 
@@ -126,7 +126,7 @@ A store of 0.4 or before that was finished short of its last step does not say w
 A loop that tests before each step takes no step there, and is not refused. To go on from such a store, use `end_here(Ending::for_now)` once.
 
 `end_here` is collective, and does no harm after a loop that has run to its end. A second pass forgets both endings.
-It also closes the bodies of [runs that take turns](../docs/turns.md) with this one.
+It also closes the bodies of runs that take turns with this one.
 To end `solve` early, call it from `after_step`. The rest of that `after_step` still belongs to the step.
 [Python, C and Fortran](../docs/languages.md) have the same call.
 
@@ -146,7 +146,7 @@ sbx holds checksums of its protected arrays and of its `Bytes`, apart from notes
 | | | A kept array or frame that is read and then replaced | Update it after the step |
 | `end_here`, `audit`, or a `step` that returns false | `finish` | `image /= steps` | Do it after `finish` |
 
-A run that is finished while its group goes on stays sealed [until that loop is over](../docs/turns.md#ending-the-loop).
+A run that is finished while its group goes on stays sealed until that loop is over.
 
 A start at step 0 is not sealed, and a second pass or an `end_step` lifts the seal. So a loop that does its work before `step` runs rightly until its first resume, which is refused.
 Its checkpoints have the next step's work already: once you have mended it, start over with a new folder.

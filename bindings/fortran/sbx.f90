@@ -7,10 +7,8 @@
 ! store, must be `save` or `allocatable`. A call that fails ends the job with its cause, unless it
 ! is given `status`.
 module sbx
-  use sbx_c, only: sbx_calibration => c_calibration, sbx_check => c_fortran_check, &
-    sbx_statistics => c_statistics
+  use sbx_c, only: sbx_check => c_fortran_check, sbx_statistics => c_statistics
   use sbx_constants
-  use sbx_groups
   use sbx_runs
   use sbx_spectral
   use sbx_stored

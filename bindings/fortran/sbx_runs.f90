@@ -71,14 +71,13 @@ module sbx_runs
     include "typed_generics.inc"
     procedure :: allow_nan, independent, no_test_steps
     procedure :: set_per_rank, no_inputs, no_results, no_stale_ghosts, end_here, save_next
-    procedure :: restore, keep, recall
-    procedure :: solve, begin, steps_done, record, traces
-    procedure :: step => take_step
+    procedure :: keep, recall
+    procedure :: solve, steps_done, traces
     procedure :: output_steps, plan_tasks, task, get_amplitudes
     procedure :: give_energy, give_sources, give_samples
     procedure :: next => next_task
-    procedure :: calibrate, progress, still_working, limit_error, audit, wants_energy, end_step
-    procedure :: finish, statistics, why_exact, verdict_advice, destroy
+    procedure :: progress, still_working, limit_error, wants_energy
+    procedure :: statistics, why_exact, verdict_advice, destroy
   end type
 
   ! Members that are left unset keep the defaults of sbx.h. Set them by keyword:
@@ -320,20 +319,6 @@ contains
     call report(c_limit_error(run%handle, error_energy), status)
   end subroutine
 
-  subroutine audit(run, bearable, passed, status)
-    class(sbx_run), intent(in) :: run
-    real(c_double), intent(in), optional :: bearable
-    logical, intent(out) :: passed
-    integer, intent(out), optional :: status
-    integer(c_int) :: answer
-    real(c_double) :: most
-    answer = 0
-    most = huge(most)
-    if (present(bearable)) most = bearable
-    call report(c_audit(run%handle, most, answer), status)
-    passed = answer /= 0
-  end subroutine
-
   ! `data` is of any type that holds no pointers or allocatables. A size after it must not be
   ! taken for the status.
   subroutine protect_scalar(run, name, data, keywords, status, is_note)
@@ -456,16 +441,6 @@ contains
     call report(c_save_next(run%handle), status)
   end subroutine
 
-  subroutine restore(run, steps_done, status)
-    class(sbx_run), intent(in) :: run
-    integer, intent(out) :: steps_done
-    integer, intent(out), optional :: status
-    integer(c_int64_t) :: done
-    done = 0
-    call report(c_restore(run%handle, done), status)
-    steps_done = int(done)
-  end subroutine
-
   subroutine keep(run, name, values, grid, box, status, halo, halo_after)
     class(sbx_run), intent(in) :: run
     character(*), intent(in) :: name
@@ -506,32 +481,6 @@ contains
     call report(c_solve(run%handle, solver_of(run, step, energy, receivers, sample, after_step, &
       before_steps, last_step, report_energy, advance, sources, source_count, bearable)), status)
   end subroutine
-
-  ! The procedures must last as long as the run: an internal one ends with its host.
-  subroutine begin(run, step, energy, receivers, sample, after_step, before_steps, last_step, &
-      report_energy, status, advance, sources, source_count)
-    class(sbx_run), intent(in) :: run
-    procedure(step_callback), optional :: step, after_step, before_steps
-    procedure(energy_callback) :: energy
-    integer, intent(in), optional :: receivers(:), last_step, source_count
-    procedure(sample_callback), optional :: sample
-    procedure(report_callback), optional :: report_energy
-    procedure(advance_callback), optional :: advance
-    procedure(sources_callback), optional :: sources
-    integer, intent(out), optional :: status
-    integer(c_int64_t) :: done
-    call report(c_begin(run%handle, solver_of(run, step, energy, receivers, sample, after_step, &
-      before_steps, last_step, report_energy, advance, sources, source_count), done), status)
-  end subroutine
-
-  ! Whether there was a step to take: `do while (run%step())`.
-  logical function take_step(run, status)
-    class(sbx_run), intent(in) :: run
-    integer, intent(out), optional :: status
-    integer(c_int) :: taken
-    call report(c_step(run%handle, taken), status)
-    take_step = taken /= 0
-  end function
 
   ! `after_step`, or the output task, comes only after the multiples of `every` and the steps `at`.
   subroutine output_steps(run, every, at, status)
@@ -670,16 +619,6 @@ contains
     end if
   end function
 
-  subroutine record(run, receivers, sample, status)
-    class(sbx_run), intent(in) :: run
-    integer, intent(in) :: receivers(:)
-    procedure(sample_callback) :: sample
-    integer, intent(out), optional :: status
-    type(callbacks), pointer :: client
-    client => new_callbacks(run%kept)
-    call report(c_record(run%handle, traces_of(client, receivers, sample), c_loc(client)), status)
-  end subroutine
-
   ! `samples(receiver, step)` on rank `to_rank`, 0 by default. On the others it has no steps.
   subroutine traces(run, samples, first_receiver, last_receiver, to_rank, status)
     class(sbx_run), intent(in) :: run
@@ -705,23 +644,6 @@ contains
     samples(:, :) = held
   end subroutine
 
-  type(c_calibration) function calibrate(run, step, energy, steps, status, last_step) &
-      result(measured)
-    class(sbx_run), intent(in) :: run
-    procedure(step_callback) :: step
-    procedure(energy_callback) :: energy
-    integer, intent(in), optional :: steps, last_step
-    integer, intent(out), optional :: status
-    type(callbacks), target :: solver
-    type(c_experiment) :: experiment
-    solver%step => step
-    solver%energy => energy
-    experiment = c_experiment(c_funloc(call_step), c_funloc(call_energy), c_loc(solver))
-    if (present(last_step)) experiment%last_step = last_step
-    if (present(steps)) experiment%steps = steps
-    call report(c_calibrate(run%handle, experiment, measured), status)
-  end function
-
   real(c_double) function sensitivity(plan)
     class(sbx_plan), intent(in) :: plan
     sensitivity = c_sensitivity(plan%handle)
@@ -731,19 +653,6 @@ contains
     class(sbx_run), intent(in) :: run
     wants_energy = c_wants_energy(run%handle) /= 0
   end function
-
-  subroutine end_step(run, energy, net_input, status)
-    class(sbx_run), intent(in) :: run
-    real(c_double), intent(in), optional :: energy, net_input
-    integer, intent(out), optional :: status
-    call report(c_end_step(run%handle, energy, net_input), status)
-  end subroutine
-
-  subroutine finish(run, status)
-    class(sbx_run), intent(in) :: run
-    integer, intent(out), optional :: status
-    call report(c_finish(run%handle), status)
-  end subroutine
 
   type(c_statistics) function statistics(run)
     class(sbx_run), intent(in) :: run

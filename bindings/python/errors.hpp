@@ -28,22 +28,6 @@ inline py::object frame_of_loop() {
   return frame;
 }
 
-/// The exception that an `except` or a `finally` is handling, only to compare. Null if there is
-/// none, or if it is an orderly end: that of an iterator or a generator, or `sys.exit(0)`.
-/// `loop` is what `frame_of_loop` gave at the last step.
-inline const PyObject* handled_error(const PyObject* loop = nullptr) {
-  py::object type;
-  py::object error;
-  py::object traceback;
-  PyErr_GetExcInfo(&type.ptr(), &error.ptr(), &traceback.ptr());
-  if (!error || error.is_none()) return nullptr;
-  const py::object frame = frame_of_loop();
-  const py::object behind =
-      py::module_::import("sbx._handlers")
-          .attr("error_behind")(error, frame.ptr() == loop ? frame : py::none());
-  return behind.is_none() ? nullptr : behind.ptr();
-}
-
 inline void translate(std::exception_ptr thrown) {
   try {
     if (thrown) std::rethrow_exception(std::move(thrown));

@@ -76,17 +76,7 @@ std::string InitialArrays::why_overwritten(bool may_go_on) const {
   return {};
 }
 
-std::int64_t InitialArrays::restore(bindings::Session& session) {
-  const std::string why = why_overwritten();
-  const std::int64_t steps_done = [&] {
-    const py::gil_scoped_release unlocked;
-    return session.run.restore();
-  }();
-  // A resumed run has compared its initial state with the first start's.
-  if (steps_done == 0) {
-    const py::gil_scoped_release unlocked;
-    session.refuse_together(why);
-  }
+void InitialArrays::after_restore(bindings::Session& session, std::int64_t steps_done) {
   const auto spared = std::make_shared<std::uint64_t>(session.spared_initial_arrays());
   std::ranges::stable_sort(items_, {}, &Item::name);
   int place = 0;
@@ -100,7 +90,6 @@ std::int64_t InitialArrays::restore(bindings::Session& session) {
         {py::weakref(py::handle(owner)), memory, bindings::digest_of(memory), bit, spared});
     if (steps_done > 0) overwritten().push_back(begun_.back());
   }
-  return steps_done;
 }
 
 void InitialArrays::after_step(bindings::Session& session) {

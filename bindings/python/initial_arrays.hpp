@@ -1,6 +1,6 @@
 // A solver that makes new arrays in each step leaves its initial ones to the program, which may
-// start the next shot from them. But `restore` has to write into them, and has no step with which
-// to move the solver on. See journal/bugs/restore-overwrote-an-initial-array.md.
+// start the next shot from them. But the restore has to write into them, and with no test steps it
+// cannot move the solver on. See journal/bugs/restore-overwrote-an-initial-array.md.
 #pragma once
 
 #include <pybind11/numpy.h>
@@ -23,10 +23,9 @@ class InitialArrays {
   /// An array that stays in its place, and that the run holds.
   void add_fixed(std::string name, py::handle array);
 
-  /// Collective. Restores the run, and gives its steps done. Throws `Exit::bad_input` if the run
-  /// is to start from an array that another's restore has overwritten.
-  std::int64_t restore(bindings::Session& session);
-  /// That refusal, for this rank, or nothing. An array that is still the other run's result passes
+  void after_restore(bindings::Session& session, std::int64_t steps_done);
+  /// The refusal of a run that is to start from an array that another's restore has overwritten,
+  /// for this rank, or nothing. An array that is still the other run's result passes
   /// if this one `may_go_on` from that.
   [[nodiscard]] std::string why_overwritten(bool may_go_on = false) const;
   void after_step(bindings::Session& session);

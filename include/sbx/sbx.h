@@ -172,7 +172,7 @@ sbx_status sbx_progress(sbx_run* run);
 sbx_status sbx_still_working(sbx_run* run);
 
 /* ---- Checkpoints ----
- * Protect the whole state before `sbx_solve` or `sbx_restore`. */
+ * Protect the whole state before `sbx_solve` or `sbx_next`. */
 
 typedef enum sbx_norm {
   SBX_NORM_LOSSLESS,
@@ -327,7 +327,7 @@ typedef struct sbx_solver {
 
 /* Declares `size` bytes that the step reads and that nobody changes during the run, such as the
  * model. A loop with a body is exact until it has declared its inputs. Call it before `sbx_solve`
- * or `sbx_begin`. The memory must outlive the run. */
+ * or `sbx_next`. The memory must outlive the run. */
 sbx_status sbx_input(sbx_run* run, const char* name, const void* data, size_t size);
 
 /* The same for an input whose pointer may be set anew: `follow` is the address of that pointer. */
@@ -357,29 +357,13 @@ sbx_status sbx_no_stale_ghosts(sbx_run* run);
 sbx_status sbx_allow_nan(sbx_run* run, const char* name);
 
 /* `after_step`, or the output task, comes only once the steps done are a multiple of `every`,
- * unless that is 0, or one of the `count` in `at`. Call it before `sbx_solve`, `sbx_begin` or
+ * unless that is 0, or one of the `count` in `at`. Call it before `sbx_solve` or
  * `sbx_next`. */
 sbx_status sbx_output_steps(sbx_run* run, int64_t every, const int64_t at[], int64_t count);
 
 /* Takes the solver to its last step: restores, checks the solver, steps, saves, judges the run and
  * finishes. The protected arrays must hold the state at step 0, also in a run that resumes. */
 sbx_status sbx_solve(sbx_run* run, const sbx_solver* solver);
-
-/* These let you hold the loop of `sbx_solve`, which is
- *
- *     sbx_begin(run, solver, &steps_done);
- *     do {
- *       do sbx_step(run, &taken); while (taken);
- *       sbx_audit(run, HUGE_VAL, &passed);
- *     } while (!passed);
- *     sbx_finish(run);
- *
- * `sbx_begin` restores and checks the solver. Its `context` must last as long as the run. */
-sbx_status sbx_begin(sbx_run* run, const sbx_solver* solver, int64_t* steps_done);
-
-/* Takes one step and gives 1, or gives 0 if this pass has no more. Between two calls the plans are
- * exact, and the protected arrays may be read but not changed. */
-sbx_status sbx_step(sbx_run* run, int* taken);
 
 /* Not collective. In `after_step` or an output task it is refused: use the number given there. */
 int64_t sbx_steps_done(const sbx_run* run);
@@ -389,38 +373,11 @@ typedef enum sbx_ending {
   SBX_FOR_NOW   /* The next start goes on. */
 } sbx_ending;
 
-/* Says that the work after this step is whole, and that the loop ends here. A loop that is left
- * before `sbx_step` gives 0 calls it before `sbx_audit` or `sbx_finish`. */
+/* For `after_step` or an output task: the loop ends after this step. */
 sbx_status sbx_end_here(sbx_run* run, sbx_ending ending);
 
-/* Saves at the next cut, and waits for that. Call it in the body before one that begins a run of
- * its own. */
+/* For the same places: saves this step, if the run saves at all, and waits for that. */
 sbx_status sbx_save_next(sbx_run* run);
-
-/* Runs that are stepped in one loop. They are saved as one, and resume at `sbx_turns_next`. The one
- * that begins first must have the ranks of all. Each rank gives the runs that it has, before or
- * after they begin. `second` may be NULL. Only `sbx_turns_next` is collective. */
-typedef struct sbx_turns sbx_turns;
-sbx_status sbx_turns_create(sbx_run* first, sbx_run* second, sbx_turns** turns);
-sbx_status sbx_turns_add(sbx_turns* turns, sbx_run* run);
-
-/* The top of the loop. Any steps may follow it, in any order. It gives 0 if no member has a step
- * left in this pass, and else 1. */
-sbx_status sbx_turns_next(sbx_turns* turns, int* goes_on);
-
-/* The members may be finished later. The last one may then step alone. NULL is allowed. */
-void sbx_turns_destroy(sbx_turns* turns);
-
-/* Gives the verdict on the steps so far, and audits the traces. `bearable` is HUGE_VAL, or for
- * another result that every step adds to, the most that the error's energy may be, summed over the
- * steps. If it gives 0, the steps are given up. After `sbx_begin` the state is then back at step 0,
- * for a second pass. A loop on `sbx_end_step` must put it back itself. */
-sbx_status sbx_audit(sbx_run* run, double bearable, int* passed);
-
-/* Audits the run, saves the final state, waits for it and makes the statistics exact. If the steps
- * must be taken again it ends the run with SBX_RUN_AGAIN, and the store resumes at step 0. After a
- * step or a callback has failed, it saves nothing and returns that status again. */
-sbx_status sbx_finish(sbx_run* run);
 
 typedef struct sbx_trace_table {
   int64_t steps;
@@ -486,33 +443,7 @@ sbx_status sbx_give_energy(sbx_run* run, double energy, const double* net_input)
 sbx_status sbx_give_sources(sbx_run* run, const double amplitudes[], int64_t count);
 sbx_status sbx_give_samples(sbx_run* run, const double samples[], int64_t count);
 
-/* ---- Steps that you take yourself ----
- * They are exact. Record, restore, calibrate, end each step, and finish. */
-
-/* `sbx_end_step` reads these traces. */
-sbx_status sbx_record(sbx_run* run, const sbx_traces* traces, void* context);
-
-/* Loads the newest saved checkpoint, if there is one, and gives the number of steps done. */
-sbx_status sbx_restore(sbx_run* run, int64_t* steps_done);
-
-/* The solver, as `sbx_calibrate` checks it. See `sbx_solver`. */
-typedef struct sbx_experiment {
-  sbx_step_function step;
-  sbx_energy_function energy;
-  void* context;
-  int64_t steps;     /* Not used. */
-  int64_t last_step; /* Where your loop ends. 0: unknown. */
-} sbx_experiment;
-
-/* An exact loop adds no error, so both are always 1. */
-typedef struct sbx_calibration {
-  double growth;
-  int model_holds;
-} sbx_calibration;
-
-/* Checks that the store is this solver's. It leaves the protected arrays as they were, and never
- * calls back once it has returned. */
-sbx_status sbx_calibrate(sbx_run* run, const sbx_experiment* experiment, sbx_calibration* result);
+/* ---- During the steps ---- */
 
 /* What the plan was given. Not collective. */
 double sbx_sensitivity(const sbx_plan* plan);
@@ -522,11 +453,6 @@ sbx_status sbx_limit_error(sbx_run* run, double error_energy);
 
 /* Whether the energy after the step under way is wanted. The same on every rank; not collective. */
 int sbx_wants_energy(const sbx_run* run);
-
-/* Ends a step, and starts a checkpoint when one is due. `energy` is this rank's share, and
- * `net_input` its share of the sources' work minus the losses since the last report. Either may be
- * NULL, in the same steps on all ranks. */
-sbx_status sbx_end_step(sbx_run* run, const double* energy, const double* net_input);
 
 /* ---- Statistics ---- */
 
@@ -542,7 +468,7 @@ typedef enum sbx_tier {
   SBX_TIER_UNBOUNDED /* Steps were taken under a block tolerance, so the run has no bound. */
 } sbx_tier;
 
-/* Totals over all ranks and all restarts, a few steps old until `sbx_finish`. */
+/* Totals over all ranks and all restarts, a few steps old until the run has finished. */
 typedef struct sbx_statistics {
   int64_t bytes_raw;       /* What the exchanges between machines would have sent raw. */
   int64_t bytes_sent;      /* What they sent. */
@@ -551,7 +477,7 @@ typedef struct sbx_statistics {
   double checkpoint_ratio; /* Of the last checkpoint on the way, or else of the result. */
   int64_t checkpoints_saved;
   int64_t restarts;
-  int64_t steps_given_up; /* By `sbx_audit`. */
+  int64_t steps_given_up; /* For a second pass. */
   int guard_tripped;
   int checked;           /* Whether sbx has tested the solver, in this start or an earlier one. */
   int64_t lossy_uses;    /* The exchanges of a step that may now get noise. */

@@ -1,4 +1,4 @@
-// A solver, as `Run::solve` and `Run::step` drive it.
+// A solver, as `Run::solve` drives it.
 #pragma once
 
 #include <cstdint>
@@ -57,7 +57,7 @@ struct Solver {
   std::function<Energy()> report{};
   /// For a result other than the traces that every step adds to, such as an image. It is called
   /// after the steps of each pass, and gives the most that the error's energy may be, summed over
-  /// the steps, the same on every rank. A pass with more is taken again, with less noise.
+  /// the steps. A pass with more is taken again, with less noise.
   std::function<double()> bearable{};
 };
 

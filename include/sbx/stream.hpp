@@ -53,7 +53,7 @@ class SBX_EXPORT Stream {
     std::span<const std::byte> native{};  ///< Those reals, if `bytes` has another byte order.
   };
 
-  /// Make it before `solve`, `begin` or `restore`. A relative `file` lies in the output folder.
+  /// Make it before `solve` or the first task. A relative `file` lies in the output folder.
   Stream(Run& run, const std::filesystem::path& file);
 
   /// Writes `data` once. Each rank gives the same, or nothing.

@@ -51,12 +51,6 @@ class FirstFrames {
   }
   std::vector<Hidden> take_hidden() { return std::exchange(hidden_, {}); }
 
-  /// The pass has read a kept array as it was before the first step.
-  void note_array(const std::string& name) {
-    if (std::ranges::count(arrays_, name) == 0) arrays_.push_back(name);
-  }
-  std::vector<std::string> take_arrays() { return std::exchange(arrays_, {}); }
-
   static auto fields(auto& s) { return std::tie(s.exceptions_, s.hidden_, s.arrays_); }
 
  private:
@@ -69,7 +63,7 @@ class FirstFrames {
 
   std::vector<Frame> exceptions_;  ///< To the rule that they are those of step 0.
   std::vector<Hidden> hidden_;
-  std::vector<std::string> arrays_;
+  std::vector<std::string> arrays_;  ///< No longer used.
 };
 
 }  // namespace sbx::checkpoint

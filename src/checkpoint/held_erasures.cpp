@@ -45,10 +45,6 @@ void HeldErasures::meet(const std::shared_ptr<FinishedFrames>& frames) {
     frames_.push_back(frames);
 }
 
-void HeldErasures::leave_folder(const std::string& folder) {
-  std::erase_if(frames_, [&](const auto& frames) { return frames->address().folder == folder; });
-}
-
 void HeldErasures::open_skipped_runs(std::int64_t step, const Open& open) {
   for (Erasure& one : erasures_) {
     if (!one.address || !one.is_inherited || !is_due(one, step) ||
@@ -57,18 +53,6 @@ void HeldErasures::open_skipped_runs(std::int64_t step, const Open& open) {
       continue;
     if (const auto frames = open(one)) meet(frames);
   }
-}
-
-void HeldErasures::hand_to(HeldErasures& heir, std::int64_t step, bool all) {
-  const auto is_handed = [all](const Erasure& one) { return all || !one.is_of_inner_run; };
-  for (Erasure one : erasures_) {
-    one.readers_step = step;
-    one.is_remade = one.is_of_inner_run;
-    if (is_handed(one)) heir.erasures_.push_back(std::move(one));
-  }
-  if (std::erase_if(erasures_, is_handed) == 0) return;
-  for (const auto& frames : frames_) heir.meet(frames);
-  heir.relists_.insert(heir.relists_.end(), relists_.begin(), relists_.end());
 }
 
 bool HeldErasures::has_inherited(const FinishedFrames& frames, const std::string& series,

@@ -60,11 +60,6 @@ class HeldErasures {
   void hold(Erasure erasure, const std::shared_ptr<FinishedFrames>& frames);
   /// These are open in this start, and may be those of a stored erasure.
   void meet(const std::shared_ptr<FinishedFrames>& frames);
-  /// A new run is about to claim the store of that folder.
-  void leave_folder(const std::string& folder);
-  /// The `heir` stands at `step`, and its checkpoints decide whether this run is taken again.
-  /// Unless it gets `all`, it gets none of the runs that it would take again too.
-  void hand_to(HeldErasures& heir, std::int64_t step, bool all);
   /// Whether the restored steps have erased that frame.
   [[nodiscard]] bool has_inherited(const FinishedFrames& frames, const std::string& series,
                                    std::int64_t step) const;

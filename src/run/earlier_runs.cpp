@@ -120,11 +120,6 @@ bool are_all_independent(const comm::Communicator& comm) {
   return comm.any(base::environment_text("SBX_INDEPENDENT_RUNS") == "1");
 }
 
-bool EarlierRuns::has_any_followed_a_change() {
-  const std::scoped_lock lock(process().mutex);
-  return std::ranges::any_of(process().ended, &EndedRun::follows_a_change);
-}
-
 bool EarlierRuns::has_ended(std::uint64_t store) {
   const std::scoped_lock lock(process().mutex);
   return std::ranges::count(process().ended, store, &EndedRun::store) > 0;

@@ -72,7 +72,6 @@ class EarlierRuns {
   [[nodiscard]] static Noise unsaved_noise();
   /// Whether the run of that `Handed::origin` saves nothing.
   [[nodiscard]] static bool is_unsaved(std::uint64_t origin);
-  [[nodiscard]] static bool has_any_followed_a_change();
   [[nodiscard]] static bool has_ended(std::uint64_t store);
   /// Finds this start's, for the run of this `store` and pass. Collective.
   void find(const comm::Communicator& comm, std::uint64_t store, std::uint64_t pass_id);

@@ -19,7 +19,6 @@ namespace sbx {
 namespace run {
 namespace {
 
-// A loop on `end_step` pays for this in each step, so it has no branch.
 template <class T, class Test>
 bool holds(std::span<T> values, const Test& test) {
   int found = 0;
@@ -153,7 +152,6 @@ void Run::Impl::note_unfinished_end() {
 }
 
 void Run::Impl::require_finite_result() {
-  if (!protects_) return;
   if (comm_.any(!finite_.find_spoilt(state_, false).empty())) {
     state_.require_no_stale_ghosts();
     throw Error(

@@ -16,10 +16,6 @@ InitialBytes::InitialBytes(std::span<const ClientData> items,
     entries_.push_back({&item, checkpointer.scratch_copy(needs_copy ? bytes : bytes.first(0)),
                         base::checksum(bytes)});
   }
-  for (Entry& entry : entries_) {
-    const auto is_before = [&](const ClientData& item) { return item.name < entry.item->name; };
-    entry.bit = std::uint64_t{1} << std::ranges::count_if(items, is_before) % 64;
-  }
 }
 
 void InitialBytes::put_back(const Entry& entry) {
@@ -68,19 +64,6 @@ std::string InitialBytes::left_over() {
     if (digest != entry.digest && digest != entry.digest_at_first_step) name = entry.item->name;
   }
   return name;
-}
-
-std::uint64_t InitialBytes::prepared() const {
-  std::uint64_t bits = 0;
-  for (const Entry& entry : entries_)
-    bits |= entry.item->checksum() != entry.digest ? entry.bit : 0;
-  return bits;
-}
-
-std::string InitialBytes::name_in(std::uint64_t bits) const {
-  const auto found =
-      std::ranges::find_if(entries_, [=](const Entry& entry) { return (entry.bit & bits) != 0; });
-  return found == entries_.end() ? "" : found->item->name;
 }
 
 }  // namespace sbx::run

@@ -28,11 +28,6 @@ class InitialBytes {
   /// Before a later pass does, since the client may have put them back itself. Returns the name of
   /// one that still holds what the last pass left, if any does on this rank.
   [[nodiscard]] std::string left_over();
-  /// Those that differ from what they were before the restore, on this rank. Each has a bit, by the
-  /// order of their names, modulo 64.
-  [[nodiscard]] std::uint64_t prepared() const;
-  /// The name of the first that has one of those `bits`, or nothing.
-  [[nodiscard]] std::string name_in(std::uint64_t bits) const;
 
  private:
   struct Entry {
@@ -41,7 +36,6 @@ class InitialBytes {
     std::uint64_t digest;
     std::optional<std::uint64_t> digest_at_first_step{};
     bool is_back = true;
-    std::uint64_t bit = 0;
   };
 
   static void put_back(const Entry& entry);

@@ -31,7 +31,7 @@ std::string why_no_room(const budget::Ledger& ledger, double round_off_gain) {
 
 }  // namespace
 
-Mode::Mode(Driver driver, bool may_lose, bool lacks_inputs, const Totals& totals,
+Mode::Mode(Tests tests, bool may_lose, bool lacks_inputs, const Totals& totals,
            const std::optional<Findings>& findings, std::int64_t steps_done,
            const std::string& second_pass_cause) {
   const budget::Ledger& ledger = totals.ledger;
@@ -40,18 +40,15 @@ Mode::Mode(Driver driver, bool may_lose, bool lacks_inputs, const Totals& totals
     why_exact_ = std::move(why);
   };
   const bool no_tolerance = ledger.terms().tolerance == 0;
-  if (!may_lose || (no_tolerance && totals.steps_given_up == 0)) {
+  if (tests == Tests::forgone) {
+    exact(Kind::untested, "the program has asked for no test steps");
+  } else if (!may_lose || (no_tolerance && totals.steps_given_up == 0)) {
     exact(Kind::asked_for, "that was asked for");
   } else if (findings && !findings->why_exact.empty()) {
     exact(Kind::failed_check, findings->why_exact);
   } else if (no_tolerance) {
     exact(Kind::second_pass, "this pass replaces one in which " + second_pass_cause);
-  } else if (driver == Driver::client) {
-    exact(Kind::clients_loop,
-          "sbx does not call the steps, so it cannot tell where each begins and ends. To be lossy "
-          "within the tolerance, give your step to Run::solve, or to Run::begin and loop on "
-          "Run::step");
-  } else if (driver == Driver::undecided) {
+  } else if (tests == Tests::no_solver) {
     exact(Kind::undecided, "sbx has had no solver to check");
   } else if (lacks_inputs && ledger.spent() == 0) {
     exact(Kind::undeclared, kLacksInputs);

@@ -11,12 +11,8 @@
 
 namespace sbx::run {
 
-/// Who calls the real steps.
-enum class Driver : std::uint8_t {
-  undecided,  ///< No solver has been given, and no step has ended.
-  client,     ///< A loop on `Run::end_step`.
-  sbx,        ///< `Run::solve` or `Run::step`.
-};
+/// Whether sbx may take test steps.
+enum class Tests : std::uint8_t { no_solver, forgone, allowed };
 
 /// It is worked out from what every rank knows alike.
 class Mode {
@@ -31,7 +27,7 @@ class Mode {
     undeclared_after_loss,  ///< The earlier steps still need their prices and their verdict.
     // Exact until the run ends:
     asked_for,
-    clients_loop,
+    untested,
     failed_check,
     second_pass,
     undeclared,
@@ -39,7 +35,7 @@ class Mode {
 
   /// `may_lose` is what the options say. It `lacks_inputs` if it has a body and has declared none.
   /// `second_pass_cause` is why the last pass was given up, if one was.
-  Mode(Driver driver, bool may_lose, bool lacks_inputs, const Totals& totals,
+  Mode(Tests tests, bool may_lose, bool lacks_inputs, const Totals& totals,
        const std::optional<Findings>& findings, std::int64_t steps_done,
        const std::string& second_pass_cause);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <span>
 
 #include "record/nodes.hpp"
 #include "sbx/error.hpp"
@@ -33,35 +34,26 @@ auto SwapWatch::sample(std::size_t array) const -> Sample {
   return seen;
 }
 
-void SwapWatch::after_step(bool before_checkpoint, std::span<const std::uint64_t> digests) {
+void SwapWatch::after_step(bool before_checkpoint) {
   const bool is_first = last_samples_.empty();
   last_samples_.resize(state_->size());
   changes_.resize(state_->size());
   for (std::size_t array = 0; array < state_->size(); ++array) {
     Sample now = sample(array);
     Sample& before = last_samples_[array];
-    if (!digests.empty()) now.digest = digests[array];
+    now.digest = state_->digest(array);
     if (before.samples.size() == now.samples.size()) {
       auto& changes = changes_[array];
       std::shift_right(changes.begin(), changes.end(), 1);
       changes[0] = {
           std::transform_reduce(now.samples.begin(), now.samples.end(), before.samples.begin(),
                                 std::int64_t{0}, std::plus{}, std::not_equal_to{}),
-          digests.empty() || now.digest != before.digest ? 1 : 0};
+          now.digest != before.digest ? 1 : 0};
     }
     before = std::move(now);
   }
   if (is_first) return;
-  if (++steps_ >= kFewestSteps && (before_checkpoint || std::has_single_bit(steps_))) judge(false);
-}
-
-void SwapWatch::before_finish() {
-  if (awaits_finish_) judge(true);
-}
-
-bool SwapWatch::has_woken(std::size_t array) const {
-  return steps_ >= 2 && comm_->any(changes_[array][0].ranks > 0) &&
-         comm_->all(changes_[array][1].ranks == 0);
+  if (++steps_ >= kFewestSteps && (before_checkpoint || std::has_single_bit(steps_))) judge();
 }
 
 // A source or a boundary may touch the buffer whose turn it is not. So an array also rests if a
@@ -76,9 +68,6 @@ auto SwapWatch::patterns() const -> std::vector<Pattern> {
       ranks.push_back(change.ranks);
     }
   }
-  for (const Sample& last : last_samples_)
-    samples.push_back(std::ranges::count_if(
-        last.samples, [](std::uint64_t bits) { return std::bit_cast<double>(bits) != 0; }));
   comm_->start_all_reduce(std::span(samples), MPI_SUM).wait();
   comm_->start_all_reduce(std::span(ranks), MPI_SUM).wait();
 
@@ -86,8 +75,6 @@ auto SwapWatch::patterns() const -> std::vector<Pattern> {
   for (std::size_t array = 0; array < all.size(); ++array) {
     const auto counts = std::span(samples).subspan(array * steps, steps);
     const std::int64_t most = std::ranges::max(counts);
-    all[array].is_widespread = most >= kManySamples || 8 * most >= volume((*state_)[array].grid);
-    all[array].is_at_rest = samples[all.size() * steps + array] == 0;
     for (std::size_t step = 0; step < steps; ++step) {
       const bool rests =
           ranks[array * steps + step] == 0 || (counts[step] == 0 && most >= kManySamples);
@@ -97,8 +84,7 @@ auto SwapWatch::patterns() const -> std::vector<Pattern> {
   return all;
 }
 
-void SwapWatch::judge(bool is_final) {
-  awaits_finish_ = false;
+void SwapWatch::judge() {
   const std::uint64_t every_step = (std::uint64_t{1} << std::min(steps_, kMostSteps)) - 1;
   const auto changes = patterns();
   const auto is_periodic = [&](const Pattern& pattern) {
@@ -111,17 +97,6 @@ void SwapWatch::judge(bool is_final) {
 
   for (std::size_t array = 0; array < changes.size(); ++array) {
     const auto steps = changes[array].steps;
-    // A few values may be an output, as along a well, but only of a field that goes on in their
-    // rests or has yet to begin, and not of one that takes turns with them.
-    const auto goes_on = [&](const Pattern& other) {
-      return (other.steps == 0 && other.is_at_rest) || (other.steps & ~steps) != 0;
-    };
-    const auto takes_over = [&](const Pattern& other) {
-      return other.steps != 0 && (other.steps & steps) == 0;
-    };
-    const bool may_be_output =
-        !changes[array].is_widespread && std::ranges::none_of(changes, takes_over);
-    if (may_be_output && std::ranges::any_of(changes, goes_on)) continue;
     // A filter may change an array out of turn. But one that gathers a peak also rests now and
     // then, so any but an array with energy in it must keep the exact period.
     const auto rests = ~steps & every_step;
@@ -133,17 +108,13 @@ void SwapWatch::judge(bool is_final) {
     const bool half_frozen = array > 0 && (*state_)[array - 1].item == item &&
                              (steps ^ changes[array - 1].steps) == every_step;
     if (!is_periodic(changes[array]) && !takes_turns && !half_frozen) continue;
-    // An array that stands still and is not 0 may be a constant, so it must begin by the finish.
-    if (may_be_output && !is_final && std::ranges::count(changes, 0U, &Pattern::steps) > 0) {
-      awaits_finish_ = true;
-      continue;
-    }
-    throw Error(Exit::bad_input,
-                fmt::format("the memory protected as {} does not change in every step, so the "
-                            "solver swaps or rebinds its arrays, and a restart would mix them up. "
-                            "Declare them with sbx::follow, or update them in place. If it is an "
-                            "output, call calibrate, or protect it as an image",
-                            item));
+    throw Error(
+        Exit::bad_input,
+        fmt::format("the memory protected as {} does not change in every step, so the "
+                    "solver swaps or rebinds its arrays, and a restart would mix them up. "
+                    "Declare them with sbx::follow, or update them in place. If it is an "
+                    "output, protect it as an image. Or let sbx take test steps, which can tell",
+                    item));
   }
 }
 

@@ -1,10 +1,9 @@
-// Notices, with no help from the solver, that its buffers take turns behind sbx's back. A restart
+// Notices, in a run with no test steps, that its buffers take turns behind sbx's back. A restart
 // would then put the time levels in the wrong places.
 #pragma once
 
 #include <array>
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "comm/communicator.hpp"
@@ -18,12 +17,8 @@ class SwapWatch {
 
   /// Collective. It judges before each checkpoint, and ever more seldom besides. Throws
   /// `Exit::bad_input` if an array changes only in every second or third step, or if one time
-  /// level of a pair never does. `digests` are of the whole arrays, if the run takes any.
-  void after_step(bool before_checkpoint, std::span<const std::uint64_t> digests);
-  /// Collective. Settles a judgement that has waited for that.
-  void before_finish();
-  /// Collective. Whether the last step has changed that array, and the one before has not.
-  [[nodiscard]] bool has_woken(std::size_t array) const;
+  /// level of a pair never does.
+  void after_step(bool before_checkpoint);
 
  private:
   static constexpr std::uint64_t kMostSteps = 12;
@@ -39,21 +34,18 @@ class SwapWatch {
   };
   struct Pattern {
     std::uint64_t steps = 0;  ///< A bit for each that changed the array, the latest lowest.
-    bool is_widespread = false;
-    bool is_at_rest = false;  ///< All its samples are 0.
   };
 
   [[nodiscard]] Sample sample(std::size_t array) const;
   /// Collective. One for each array.
   [[nodiscard]] std::vector<Pattern> patterns() const;
-  void judge(bool is_final);
+  void judge();
 
   const comm::Communicator* comm_;
   State* state_;
   std::vector<Sample> last_samples_;
   std::vector<std::array<Change, kMostSteps>> changes_;  ///< The latest step is first.
   std::uint64_t steps_ = 0;
-  bool awaits_finish_ = false;
 };
 
 }  // namespace sbx::run

@@ -47,7 +47,7 @@ void ThreadClaim::take(const comm::Communicator& comm, const CheckpointOptions& 
   {
     const std::scoped_lock lock(process().mutex);
     for (const ThreadClaim* earlier : process().claims) {
-      if (complaint.empty() && earlier->thread_ != thread_) complaint = why_in_conflict(*earlier);
+      if (complaint.empty()) complaint = why_in_conflict(*earlier);
     }
     if (complaint.empty()) process().claims.insert(this);
   }
@@ -60,6 +60,11 @@ void ThreadClaim::release() {
 }
 
 std::string ThreadClaim::why_in_conflict(const ThreadClaim& earlier) const {
+  if (earlier.thread_ == thread_) {
+    return "this run begins while another of its thread has not finished. Solve them one after "
+           "the other, and hand results on by a Series or by keep and recall. If they must step "
+           "together, protect all their fields in one Run";
+  }
   if (store_ && store_ == earlier.store_) {
     return "a run that is under way on another thread has the same checkpoint folder. Give each "
            "a folder of its own, or finish that one first";

@@ -1,5 +1,5 @@
-// Runs that overlap on different threads have no order that all ranks agree on. So they may share
-// neither a store nor protected memory.
+// A thread has one unfinished run. Runs that overlap on different threads have no order that all
+// ranks agree on, so they may share neither a store nor protected memory.
 #pragma once
 
 #include <cstddef>
@@ -24,8 +24,8 @@ class ThreadClaim {
   ThreadClaim& operator=(const ThreadClaim&) = delete;
   ~ThreadClaim() { release(); }
 
-  /// Throws `Exit::bad_input` on all ranks if another thread's run has claimed the same on any.
-  /// `stores` says whether this run has a store.
+  /// Throws `Exit::bad_input` on all ranks if this thread has a claim on any, or another has the
+  /// same. `stores` says whether this run has a store.
   void take(const comm::Communicator& comm, const CheckpointOptions& options, bool stores,
             State& state);
   void release();

@@ -23,10 +23,6 @@ const Handed* find(std::span<const Handed> list, const std::string& name);
 /// Throws `Exit::bad_input` unless the same are left on all ranks, once the notes are taken out.
 void require_same_notes(const comm::Communicator& comm, std::span<const ClientData> items);
 
-/// Over all ranks, and 0 for blank ones. Collective.
-std::map<std::string, std::uint64_t> digests_by_name(const comm::Communicator& comm,
-                                                     std::span<const ClientData> items);
-
 /// For a run with a store. Every call is collective unless it is const. `stored` is a record's
 /// list.
 class HandedBytes {
@@ -39,8 +35,6 @@ class HandedBytes {
   [[nodiscard]] std::vector<Handed> first() const;
   /// The same, with a note of those that the program has cleared since the restore.
   [[nodiscard]] std::vector<Handed> at_first_step();
-  /// After the restore. Finds the items that the restore of a partner on the same ranks had filled.
-  void share_with(const HandedBytes& partner);
   /// The refusal of a store whose run may have begun with other bytes, or nothing.
   [[nodiscard]] std::string why_other(const CheckRecord& stored, const Credentials& credentials,
                                       bool is_driven) const;

@@ -49,19 +49,4 @@ struct Cut {
   static auto fields(auto& s) { return std::tie(s.links, s.next, s.longest_wait, s.is_torn); }
 };
 
-/// A run that the process has restored already.
-struct Neighbour {
-  std::uint64_t run = 0;
-  Cut cut;
-  /// That of its checkpoint before, if the next start could be made to take that one.
-  std::optional<Cut> cut_before{};
-};
-
-/// Whether `run` may start from `cut` beside them.
-inline bool fits(std::uint64_t run, const Cut& cut, const std::vector<Neighbour>& neighbours) {
-  return std::ranges::all_of(neighbours, [&](const Neighbour& other) {
-    return other.cut.link_to(run).mark == cut.link_to(other.run).mark;
-  });
-}
-
 }  // namespace sbx::checkpoint

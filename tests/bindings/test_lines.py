@@ -61,7 +61,7 @@ def test_the_next_start_goes_on_after_an_end_for_now(client: Client) -> None:
 
 def test_work_before_the_first_step_does_not_count_twice(client: Client) -> None:
     client.solve("sum input early for_now")
-    assert "Call step first" in client.refusal("sum input early")
+    assert "has changed in before_steps" in client.refusal("sum input early")
 
 
 def test_other_ranks_need_per_rank(client: Client) -> None:

@@ -9,6 +9,8 @@ LOOPS = '''
     LOOPS = [
         "def add(n):\\n  nonlocal image\\n  BODY\\n run.no_test_steps()\\n"
         " run.solve(**count(u), after_step=add)",
+        "def step(n):\\n  nonlocal image\\n  u[...] += 1; BODY\\n run.no_test_steps()\\n"
+        " run.solve(step)",
         "def add(n):\\n  nonlocal image\\n  BODY\\n run.solve(**count(u), after_step=add)"]
     folders = map(str, range(100))
     def start(loop, body, kind):

@@ -59,3 +59,14 @@ def test_an_unfinished_group_exports_whole(stores: Path, unbroken: Path) -> None
     assert np.array_equal(exported("leader_sums", "frames"), frames)
     assert np.array_equal(exported("leader_sums", "image"), sum(frames * frames))
     assert np.array_equal(exported("leader_sums", "traces"), right["traces"][:GROUP_STEPS])
+
+
+def test_an_unfinished_group_is_refused_with_its_way_on(stores: Path) -> None:
+    def pieces() -> dict[Path, bytes]:
+        return {path: path.read_bytes() for path in stores.glob("leader_sums/**/checkpoints/*/*")
+                if path.suffix in (".piece", ".manifest")}
+
+    before = pieces()
+    said = mpirun([PYTHON, HERE / "loops.py", stores / "leader_sums"], (1, 1), 64).stderr
+    assert "Finish that job with the release that began it" in said
+    assert before and pieces() == before

@@ -24,7 +24,7 @@ def start(out: Path, words: str, code: int = 0) -> Result:
 
 
 def test_a_further_term_is_refused_and_a_lower_last_step_is_right(out: Path) -> None:
-    assert "Test whether the loop is over before each step" in start(out, "6 after", 64).stderr
+    assert "Give that step as the last" in start(out, "4 after", 64).stderr
     assert start(out, "4 before").stdout.split() == ["4", "10"]
 
 

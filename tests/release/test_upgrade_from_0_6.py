@@ -21,6 +21,7 @@ PROGRAM = """
     def has_faded(): return u.max() == 27
     def add_to_image():
         if u.max() == 24 and words == ["fails"]: raise sbx.Error("planned", 70)
+        if u.max() == 20: run.save_next()
         image[...] += u + other
     def solve_inner(n, field):
         if n == 20 and words == ["fails"]: raise sbx.Error("planned", 70)

@@ -85,7 +85,6 @@ class Independence : public testing::Test {
   void solve_untested() const {
     Counter team(MPI_COMM_SELF, own_);
     team.run.no_test_steps();
-    team.solver.after_step = [](std::int64_t) {};
     team.run.solve(team.solver);
     EXPECT_EQ(team.u[0], 6);
   }

@@ -17,7 +17,9 @@ SHOT = """
             frames, begun = sbx.Series(run, "frames", u.dtype, *where), []
             def after_step(n):
                 if n == kill + 5 and kill > 0:
-                    kill_after(run, kill)
+                    raise Killed
+                if n == kill:
+                    run.save_next()
                 frames.append(n, u)
                 body(run, n)
             if not is_tested:

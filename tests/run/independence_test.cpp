@@ -114,10 +114,11 @@ TEST_F(Independence, SoDoesAnUntestedRun) {
   expect_to_need_the_word([this] { solve_untested(); });
 }
 
-TEST_F(Independence, ARunWithNoBodyOrNoStoreDoesNot) {
-  solve(false);
-  take_tasks({});
+TEST_F(Independence, SoDoesARunWithNoBody) {
+  expect_to_need_the_word([this] { solve(false); });
 }
+
+TEST_F(Independence, ARunWithNoStoreDoesNot) { take_tasks({}); }
 
 TEST_F(Independence, AFinishedRunOnAllRanksChangesNothing) {
   Counter earlier(MPI_COMM_WORLD, root_ / "all");

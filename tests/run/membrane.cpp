@@ -197,7 +197,7 @@ double Membrane<T>::energy() {
 template <class T>
 void Membrane<T>::note_state(std::int64_t steps_done) {
   --test_steps;
-  if (run.statistics().why_exact == "that was asked for") {
+  if (run.statistics().why_exact.find("asked for") != std::string::npos) {
     peak_energy_ = std::max(peak_energy_, total(energy()));
   }
   moments_.erase(moments_.lower_bound(steps_done), moments_.end());

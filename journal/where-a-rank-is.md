@@ -19,7 +19,25 @@ Each running thread of a busy rank was halted up to eight times. It waited if al
 | `reductions_taken_for_a_wait` | A loop of small reductions was always found in MPI, and restarted |
 | `own_library_taken_for_mpi` | A library of the user's had a name like one of MPI's |
 
-So the old rule stands. A launcher must not halt its ranks.
+A launcher must not halt its ranks.
+
+## Waits that show themselves, and messages as work
+
+Two facts can be had without halting anything, and without telling whose code a rank is in:
+
+- **Does it wait?** Once a rank has been idle for three scans, the supervisor leaves a file. A thread in each rank then calls `opal_progress_set_yield_when_idle`, which sets one flag. A rank that waits begins to make system calls, which the old rule sees. One that computes does not. The flag goes back when no rank is idle, or a run opens.
+- **Do messages pass?** The launcher takes a digest of Open MPI's shared segments at each look at the ranks' memory. Messages there are numbered, and a wait only reads. A change counts as work.
+
+The second keeps the first from restarting a loop of small reductions, and mends ranks that take turns. The first is asked for only if the idle rank has mapped its peers' segments, so a failure to read them leaves the old rule.
+`hung_rank_outside_a_run_never_restarted` now restarts after 10 s, at a stall timeout of 5 s. `work_taken_for_stall_2` has no restart.
+
+| Other option | Verdict |
+| --- | --- |
+| Take a rank in state T or D for hung | It misses one that sleeps |
+| A callback in Open MPI's progress loop | It cannot be added safely from another thread, and cannot tell one long wait from many short ones |
+| Ask for yields with no rank idle | It would also find deadlocks. But sound ranks may be talking over a transport whose messages are not seen |
+
+Left: a deadlock in which every rank spins, MPICH, UCX, and a hung rank on another host. Turns over TCP passed in 0.6 already. The symbol and the files' names are Open MPI's own, and only 4.1.4 was tried.
 
 ## Other hosts
 

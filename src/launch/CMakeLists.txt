@@ -11,7 +11,7 @@ sbx_part(membership
 sbx_part(launch
   SOURCES net/address.cpp net/network.cpp net/seal.cpp
           os/files.cpp os/process.cpp os/scratch.cpp os/stuck_connections.cpp
-          os/touched_pages.cpp
+          os/mpi_segments.cpp os/touched_pages.cpp
           ranks/forwarding.cpp ranks/open_mpi_files.cpp ranks/pages.cpp
           ranks/crew.cpp ranks/error_relay.cpp ranks/shepherd.cpp ranks/pmix_server.cpp
           ranks/input_replay.cpp ranks/other_hosts.cpp ranks/process_watch.cpp ranks/pulse_reader.cpp

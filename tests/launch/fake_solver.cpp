@@ -2,14 +2,14 @@
 //   fake_solver FOLDER [steps=N] [step_ms=N] [bytes=N] [pulse=0] [exit=1] [catch=1] [stuck_on=FILE]
 //               [shot_steps=N] [rank=R|machine=NAME at=STEP|before=1|after=1 do=WHAT [once=1]]
 // WHAT is an exit code, or abort, mpi_error, segv, hang, vanish, unfit, miss, check, judge,
-// deadlock, poll, or 4 s of sleep, compute, send or work alone. With `shot_steps`, each so
-// many steps are a Run, and `at` and `once` are for each. Rank 0 keeps the step in FOLDER/step,
-// from which a restart goes on, and every rank adds a line to FOLDER/starts. With `exit`, an exit
-// code is given by exit(). With `catch`, the ranks end by noting an error, and exit with 0. With
-// `archive=1` they claim to have one, and with `saves=1` to have saved each step. With `hold=FILE`
-// they wait for it, once asked to stop. With `last=SIGNAL`, rank 0 raises it after MPI_Finalize at
-// the first start, and with `last=0` calls _exit(0) there at every start. A start takes no more
-// than `shots` Runs. The rank `bystander` is in none, and dies of a stop signal.
+// deadlock, poll, strand, 8 s of chat, or 4 s of sleep, compute, send or work alone. With
+// `shot_steps`, each so many steps are a Run, and `at` and `once` are for each. Rank 0 keeps the
+// step in FOLDER/step, from which a restart goes on, and every rank adds a line to FOLDER/starts.
+// With `exit`, an exit code is given by exit(). With `catch`, the ranks end by noting an error, and
+// exit with 0. With `archive=1` they claim to have one, and with `saves=1` to have saved each step.
+// With `hold=FILE` they wait for it, once asked to stop. With `last=SIGNAL`, rank 0 raises it after
+// MPI_Finalize at the first start, and with `last=0` calls _exit(0) there at every start. A start
+// takes no more than `shots` Runs. The rank `bystander` is in none, and dies of a stop signal.
 //   fake_solver --show VARIABLE...    prints their values, and calls no MPI.
 #include <fmt/format.h>
 #include <mpi.h>
@@ -52,6 +52,19 @@ void send_until(std::chrono::steady_clock::time_point end) {
        at = (at + kChunk) % results.size()) {
     send(ends[0], &results[at], kChunk, 0);
     recv(ends[1], &results[at], kChunk, MSG_WAITALL);
+  }
+}
+
+/// Ranks 0 and 1 take turns to compute, and pass a word after each. Any other sleeps.
+void chat_until(std::chrono::steady_clock::time_point end, int rank) {
+  if (rank > 1) return std::this_thread::sleep_until(end);
+  for (int goes_on = 1, turn = 0; goes_on != 0; ++turn) {
+    if (turn % 2 == rank)
+      compute_until(std::chrono::steady_clock::now() + std::chrono::milliseconds(20));
+    const int own = std::chrono::steady_clock::now() < end ? 1 : 0;
+    MPI_Sendrecv(&own, 1, MPI_INT, 1 - rank, 2, &goes_on, 1, MPI_INT, 1 - rank, 2, MPI_COMM_WORLD,
+                 MPI_STATUS_IGNORE);
+    goes_on &= own;
   }
 }
 
@@ -186,6 +199,7 @@ class Solver {
     if (number("once") != 0 && !fs::create_directory(mark)) return;
     const std::string& what = options_.at("do");
     const auto until = std::chrono::steady_clock::now() + std::chrono::seconds(4);
+    if (what == "chat") return chat_until(until + std::chrono::seconds(4), rank_);
     if (what == "sleep") return std::this_thread::sleep_until(until);
     if (what == "compute") return compute_until(until);
     if (what == "send") return send_until(until);
@@ -197,7 +211,9 @@ class Solver {
       if (sbx::pulse::start() < 5) _exit(3);
       return;
     }
-    if (what == "deadlock") MPI_Probe(MPI_ANY_SOURCE, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if (what == "strand" && rank_ == 1) number("after") != 0 ? std::raise(SIGSTOP) : pause();
+    if (what == "deadlock" || what == "strand")
+      MPI_Probe(MPI_ANY_SOURCE, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     if (what == "alone") {
       while (std::chrono::steady_clock::now() < until) {
         sbx::pulse::working_alone();

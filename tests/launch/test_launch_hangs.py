@@ -28,6 +28,23 @@ def test_a_rank_may_compute_while_another_spins(tmp_path: Path) -> None:
     assert (result.returncode, len(starts(tmp_path))) == (0, 2)
 
 
+@pytest.mark.parametrize("place", ["before", "after"])
+def test_a_spin_on_shared_memory_for_a_hung_rank_is_no_work(tmp_path: Path, place: str) -> None:
+    """Before the Run, rank 1 sleeps for ever. After it, rank 1 is stopped by a signal."""
+    result = supervise("", tmp_path, f"{place}=1 do=strand once=1", SPINNING)
+    assert result.returncode == 0 and "outside a Run" in result.stderr
+
+
+@pytest.mark.parametrize("launcher", ["supervise", "run"])
+def test_messages_on_shared_memory_are_work_beside_a_sleeping_rank(tmp_path: Path,
+                                                                   launcher: str) -> None:
+    three = ["3" if word == "2" else word for word in SPINNING]
+    rest = {"supervise": ["--", *three],
+            "run": ["--machines=1", "--ranks=3", f"--store={tmp_path}/stores", "--"]}[launcher]
+    result = sbx(launcher, "--stall-timeout", 4, *rest, SOLVER, tmp_path, "before=1", "do=chat")
+    assert (result.returncode, len(starts(tmp_path))) == (0, 3)
+
+
 def test_a_rank_on_another_host_may_compute(tmp_path: Path) -> None:
     """Rank 1 does not find the folder, and its process does not show the variable."""
     elsewhere = '[ "$PMIX_RANK" = 0 ] || ' \

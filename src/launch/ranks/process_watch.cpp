@@ -1,10 +1,12 @@
 #include "launch/ranks/process_watch.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <fstream>
 
+#include "launch/os/mpi_segments.hpp"
 #include "launch/os/process.hpp"
 #include "launch/os/touched_pages.hpp"
 #include "pulse/page.hpp"
@@ -18,6 +20,13 @@ constexpr Time kLongestPeriod{2000};
 constexpr std::int64_t kLeastPagesOfWork = 192;
 /// A helper that does less than this only watches or logs.
 constexpr double kMostTicksOfMonitor_per_s = 10;
+/// In so many scans in a row, a rank that hangs has at most a tick each.
+constexpr int kScansOfIdleRank = 3;
+
+/// A rank's forked child has its mappings too.
+bool shares_memory_with_ranks(pid_t pid, pid_t parent) {
+  return segments_of(pid).size() > 1 && segments_of(parent).empty();
+}
 
 bool awaits_launcher(pid_t pid) {
   const std::string socket = environment_of(pid)["PMI_FD"];
@@ -29,6 +38,7 @@ bool awaits_launcher(pid_t pid) {
 ProcessWatch::ProcessWatch(const std::filesystem::path& pulse_folder, std::optional<int> ranks,
                            const RetryLimits& limits)
     : variable_(fmt::format("{}={}", pulse::kFolderVariable, pulse_folder.native())),
+      request_file_(pulse_folder / pulse::kShowWaitsFile),
       ranks_(ranks),
       period_(std::clamp(limits.stall / 10, kShortestPeriod, kLongestPeriod)),
       look_period_(limits.stall / 4) {}
@@ -36,10 +46,13 @@ ProcessWatch::ProcessWatch(const std::filesystem::path& pulse_folder, std::optio
 void ProcessWatch::add_to(PulseSample& sample, Time now) {
   if (sample.in_run) {
     looked_.reset();
+    ask_to_show_waits(false);
     return processes_.clear();
   }
   if (now >= next_scan_) {
     if (next_scan_ > Time{0}) sample.moved |= scan(sample.arriving);
+    ask_to_show_waits(
+        std::ranges::any_of(processes_, [](auto& entry) { return entry.second.is_idle_rank; }));
     if (sample.moved) looked_.reset();
     sample.moved = sample.moved || touches_memory(now);
     next_scan_ = now + period_;
@@ -66,6 +79,11 @@ bool ProcessWatch::scan(const std::vector<int>& arriving) {
     const base::Usage usage = usage_of(pid);
     const base::Usage added = usage - process.last;
     process.awaits_launcher = added == base::Usage{} && awaits_launcher(pid);
+    process.idle_scans = added.transfers == 0 && added.ticks() <= 1 ? process.idle_scans + 1 : 0;
+    if (process.idle_scans <= kScansOfIdleRank) {
+      process.is_idle_rank = process.idle_scans == kScansOfIdleRank &&
+                             shares_memory_with_ranks(pid, process.stat.parent);
+    }
     if (!process.update(usage)) continue;
     const auto ticks = static_cast<double>(added.ticks());
     const auto bytes = static_cast<double>(added.transfers);
@@ -75,6 +93,11 @@ bool ProcessWatch::scan(const std::vector<int>& arriving) {
   }
   return moved ||
          !std::ranges::all_of(moved_a_little, [this](pid_t pid) { return is_helper(pid); });
+}
+
+void ProcessWatch::ask_to_show_waits(bool asks) {
+  if (std::exchange(has_asked_, asks) == asks) return;
+  asks ? mknod(request_file_.c_str(), S_IFREG | S_IRUSR, 0) : unlink(request_file_.c_str());
 }
 
 bool ProcessWatch::is_helper(pid_t pid) const {
@@ -92,10 +115,16 @@ bool ProcessWatch::touches_memory(Time now) {
   if (looked_ && now < *looked_ + look_period_) return false;
   // The first look only clears the marks that earlier work has left.
   const bool counts = std::exchange(looked_, now).has_value();
-  look_ = std::async(std::launch::async, [counts, processes = processes_] {
+  look_ = std::async(std::launch::async, [this, counts, processes = processes_] {
     std::int64_t most = 0;
-    for (const auto& entry : processes) most = std::max(most, take_touched_pages(entry.first));
-    return counts && most >= kLeastPagesOfWork;
+    Segments segments;
+    for (const auto& entry : processes) {
+      most = std::max(most, take_touched_pages(entry.first));
+      segments.merge(segments_of(entry.first));
+    }
+    const std::uint64_t messages = digest_of(segments);
+    const bool have_passed = std::exchange(messages_, messages) != messages;
+    return counts && (most >= kLeastPagesOfWork || have_passed);
   });
   return false;
 }

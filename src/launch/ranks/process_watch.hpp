@@ -34,6 +34,8 @@ class ProcessWatch {
     bool polls = false;
     bool awaits_launcher = false;  ///< As MPICH does in MPI_Init, until all ranks are there.
     ProcessStat stat{};
+    int idle_scans = 0;         ///< In a row.
+    bool is_idle_rank = false;  ///< It has long been idle, and shares memory with other ranks.
 
     /// Returns whether it has got on.
     bool update(const base::Usage& usage);
@@ -41,18 +43,24 @@ class ProcessWatch {
 
   /// Returns whether any process has got on.
   bool scan(const std::vector<int>& arriving);
-  /// Whether one has been busy in the kernel. Call it after each scan that found no work.
+  /// Whether one has been busy in the kernel, or messages have passed through shared memory. Call
+  /// it after each scan that found no work.
   bool touches_memory(Time now);
   /// Whether it has an ancestor that waits in MPI, and so not for it.
   [[nodiscard]] bool is_helper(pid_t pid) const;
+  /// The others may be waiting for an idle rank, in a way that looks like work.
+  void ask_to_show_waits(bool asks);
 
   std::string variable_;
+  std::filesystem::path request_file_;
+  bool has_asked_ = false;
   std::optional<int> ranks_;
   Time period_;
   Time next_scan_{0};
   std::map<pid_t, Process> processes_;
   Time look_period_;
   std::optional<Time> looked_;  ///< At their memory, if no other work has been seen since.
+  std::uint64_t messages_ = 0;  ///< Their digest at the last look. Only a look's thread uses it.
   std::future<bool> look_;
 };
 

@@ -194,7 +194,7 @@ auto EarlierRuns::first_change(const Spared& spared) const -> std::optional<Chan
   if (added == runs.added.end()) {
     // A shot that is dropped from a stack looks like one that is skipped since it has finished.
     const auto is_dropped = [&](const EarlierRun& old) {
-      return is_skipped(old) && !has_twin(old);
+      return is_skipped(old) && !old.was_beside && !has_twin(old);
     };
     if (spared.skipped_runs || std::ranges::none_of(runs.missing, is_dropped)) return {};
     return Change{"", Change::Kind::skipped_run};
@@ -266,7 +266,7 @@ void EarlierRuns::adopt() {
   auto runs = Pairing(stored, present_).missing;
   std::set<std::uint64_t> unsaved;
   for (const EndedRun& now : present_) {
-    if (!now.is_later) runs.push_back(now.run);
+    if (!now.is_later) runs.emplace_back(now.run).was_beside = now.may_be_beside;
     if (!now.saves) unsaved.insert(now.run.pass_id);
   }
   std::set<std::uint64_t> rest(skipped_.begin(), skipped_.end());

@@ -1,6 +1,7 @@
 // The part of `Checks` that holds a store to the declared inputs. Test states can show that two
-// problems differ, but that they are the same only if the step is linear. Any other step resumes on
-// its declared inputs, or on somebody's word. See journal/comparing-inputs.md.
+// problems differ, but that they are the same only if the step is linear and no code runs between
+// the steps. Any other run resumes on its declared inputs, or on somebody's word. See
+// journal/comparing-inputs.md.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -113,13 +114,21 @@ void Checks::require_proof(bool was_linear, std::int64_t steps_done) {
     if ((kind > InputChange::kPossible || !probes_suffice) && !is_vouched_for())
       cannot_compare(what);
   }
-  if (lacks_declaration() && !is_vouched_for() &&
-      (!is_linear || bends_restored_state(record_.identity))) {
+  const auto refuse = [this](const char* cause) {
     throw checkpoint::ForeignStore(fmt::format(
-        "the store holds step {}, and sbx cannot tell whether it is this problem's, since its step "
-        "is not linear. If it is, {}. Nothing is lost. If not, give it a folder of its own",
-        unproven_step_.value(), kHowToResumeUnproved));
+        "the store holds step {}, and sbx cannot tell whether it is this problem's, since {}. If "
+        "it is, {}. Nothing is lost. If not, give it a folder of its own",
+        unproven_step_.value(), cause, kHowToResumeUnproved));
+  };
+  // The stored steps may have had a body, or this start's would have come between them.
+  auto& stored_output = record_.program.first_output_step;
+  const bool had_output = stored_output.value_or(steps_done) < steps_done;
+  if (lacks_declaration() && !is_vouched_for()) {
+    if (!is_linear || bends_restored_state(record_.identity)) refuse("its step is not linear");
+    if (had_output || first_output_step_.value_or(steps_done) < steps_done)
+      refuse("the code between its steps may have changed what they read");
   }
+  if (!had_output) stored_output = first_output_step_;
   adopt_inputs();
 }
 
@@ -128,10 +137,15 @@ bool Checks::lacks_declaration() const {
          !whereabouts_.has_fingerprint();
 }
 
-bool Checks::will_need_declaration() const {
+std::string Checks::why_declaration_is_needed() const {
   const Identity& identity = record_.identity;
-  return stores_ && lacks_declaration() && identity.knows_solver() &&
-         identity.why_unidentified.empty() && (!identity.source_step || record_.program.bent_step);
+  if (!stores_ || !lacks_declaration() || !identity.knows_solver() ||
+      !identity.why_unidentified.empty()) {
+    return "";
+  }
+  if (!identity.source_step || record_.program.bent_step) return "this step is not linear";
+  const bool has_output = first_output_step_.value_or(subject_.last_step) < subject_.last_step;
+  return has_output ? "the code between the steps could change what they read" : "";
 }
 
 }  // namespace sbx::run

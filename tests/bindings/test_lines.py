@@ -79,7 +79,9 @@ def test_an_image_resumes_on_other_ranks(client: Client) -> None:
     assert client.solve("image input")[:3] == (10, 20, 210 * 255)
 
 
-def test_a_block_tolerance_needs_no_inputs_and_leaves_no_bound(client: Client) -> None:
+def test_a_block_tolerance_needs_no_inputs_and_leaves_no_bound(
+        client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SBX_FINGERPRINT", "shot")
     assert client.solve("blocks for_now").lossy_uses == 2
     assert "NO BOUND" in client.launch("", 0, (1, 1))[1]
 

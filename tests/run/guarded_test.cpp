@@ -182,7 +182,8 @@ TEST(Input, IsDeclaredOnceByAllRanksAndBeforeSolve) {
 
 TEST(LossyStore, WithNoDeclarationKeepsItsStepsAndGoesOnExactly) {
   const Folder folder;
-  const Options options = saving(lossy_for(kSteps, &folder), 10);
+  Options options = saving(lossy_for(kSteps, &folder), 10);
+  options.checkpoint.fingerprint = "shot";
   store_lossy_steps(options);
   Waves waves(options);
   std::optional<Waves> twin;
@@ -207,7 +208,8 @@ TEST(LossyStore, WithNoDeclarationKeepsItsStepsAndGoesOnExactly) {
 // That is what a user does who takes the line out after a refusal. No save meets the edit.
 TEST(LossyStore, WithNoDeclarationIsTakenAgainIfTheBodyEditsTheMedium) {
   const Folder folder;
-  const Options options = saving(lossy_for(kSteps, &folder), 10);
+  Options options = saving(lossy_for(kSteps, &folder), 10);
+  options.checkpoint.fingerprint = "shot";
   store_lossy_steps(options);
   {
     Waves waves(options);

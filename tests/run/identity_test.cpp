@@ -218,7 +218,8 @@ std::pair<std::int64_t, std::int64_t> run_until(const Problem& problem, const Fo
     first = done;
     if (problem.before_steps) problem.before_steps(run);
   };
-  solver.after_step = [&](auto done) { hop += done == problem.source_hops_after ? 1 : 0; };
+  if (problem.source_hops_after >= 0)
+    solver.after_step = [&](auto done) { hop += done == problem.source_hops_after ? 1 : 0; };
   if (problem.by_amplitudes) {
     solver.sources = sources;
     solver.advance = advance;

@@ -19,6 +19,7 @@ SHOTS = """if True:
         run.protect_field("u", u, (6, 1, 4), ((comm.rank * rows, 0, 0), u.shape))
         run.protect_bytes("stack", stack.tobytes,
                           lambda saved: np.copyto(stack, np.frombuffer(saved)), per_rank="share")
+        run.no_inputs()
         with run:
             run.solve(sources=lambda n: [strength], advance=lambda a: np.add(u, a[0], out=u),
                       energy=lambda: float(np.sum(u * u)), before_steps=before_steps,

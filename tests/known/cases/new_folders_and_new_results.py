@@ -8,12 +8,16 @@ from starts import *
 PROGRAM = """
 name = "fixed" if control else comm.bcast(str(time.time_ns()))
 if comm.rank == 0: print(file=open("starts", "a"), flush=True)
-if Path("starts").stat().st_size > 6: sys.exit(64)
 for shot in "ab":
-    u[:] = 0 if control else int(name) % 9973
+    u[:] = 0 if control else comm.bcast(Path("starts").stat().st_size)
     with sbx.exit_on_error(), open_run(name + shot, 20, compress="lossless", checkpoint_fingerprint=name + shot) as run:
         run.protect_field("u", u, *where); run.solve(**counter(u))
 sys.exit(3)
 """
-code = sh(SBX, "supervise", "--max-failures", 2, "--", *command(PROGRAM)).returncode
-verdict(code == 3, f"exit {code} after {(work / 'starts').stat().st_size} starts")
+(work / "starts").touch()
+starts = lambda: (work / "starts").stat().st_size
+job = subprocess.Popen([SBX, "supervise", "--max-failures", "2", "--", *command(PROGRAM)], cwd=work)
+while job.poll() is None and starts() <= 6: time.sleep(0.01)
+code = job.poll()
+job.terminate(); job.wait()
+verdict(code == 3 and starts() <= 6, "it made a seventh start" if code is None else f"exit {code} after {starts()} starts")

@@ -1,5 +1,5 @@
 """With no SBX_STORE, a trial with an archive is killed. Its archive's disk is then taken away. Another job, in a folder beside it and with an
-archive of its own, reaches its wall-time limit, and must give 75. In the control the trial's archive stays.
+archive of its own, is stopped after its first save, and must give 75. In the control the trial's archive stays.
 """
 from _site import *
 
@@ -15,6 +15,9 @@ for pid in call("pgrep", "-P", trial.pid)[1].split():
 trial.wait()
 if not CONTROL:
     sh("umount tape")
-code, log = call(*words("out", "archive=archive", "wall_time_limit_s=6"))
-print(log[-600:])
+other = subprocess.Popen(words("out", "archive=archive"), stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+while not events("out", "checkpoint_saved") and other.poll() is None:
+    time.sleep(0.05)
+other.send_signal(signal.SIGUSR1)
+code = other.wait()
 verdict(code == 75, f"the other job's stop gave {code}")

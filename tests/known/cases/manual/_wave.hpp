@@ -74,11 +74,6 @@ struct Wave {
             .energy = [this] { return energy(); },
             .after_step = after_step};
   }
-  sbx::Experiment experiment(Int steps) {
-    return {.step = [this](Int n) { advance(wavelet(n)); },
-            .energy = [this] { return energy(); },
-            .last_step = steps};
-  }
 };
 
 void program();

@@ -61,3 +61,34 @@ The first was part of a whole `.ci/run`, which took 14 minutes 46 s on that busy
 
 The release check ran in pieces, side by side, at a load of 60 to 110, so its times say little: from 64 s for Slurm to 930 s for conda, and 49 minutes for the sanitizers.
 Two of the sanitizers' tests ran into their limit of 1,200 s there, and passed in 177 and 396 s once the load had fallen.
+
+## Back under 15 minutes
+
+With 0.6 the gate took 18 to 33 minutes: about 3 for the build, 8 for clang-tidy, 7 for the known issues and 8 for the tests.
+
+**clang-tidy searched the system's headers,** in each of 790 files, and dropped what it found there. In one file of src/run the checks took 22 of 31 s, and the dearest of them only 13% of that.
+`scripts/tidy_scope.cpp` is a plugin that leaves those headers out of the search, as clangd does. They are still parsed, and the project's own headers and templates are searched as before.
+
+| Nine files, with more checks than `.clang-tidy` has | Without the plugin | With it |
+| --- | --- | --- |
+| CPU-seconds, on a busy host | 193 | 43 |
+| Findings | 2,410 | The same 2,410 |
+
+A file of planted faults gave 42 findings of 28 checks either way. One moved, from the system's declaration of a function to the file's own.
+That file also crashed the first plugin, which gave `bugprone-forward-declaration-namespace` a class from inside `extern "C"`.
+
+| Other change | What it gains by itself |
+| --- | --- |
+| The linters run beside the build and the install, at the lowest priority | The time in which either leaves cores idle. Not measured |
+| The known issues run in the tests' schedule, early, and each holds four cores as before | Their stage lasted as long as its slowest script. Now they cost their share of the cores |
+| `new_folders_and_new_results` ends its supervisor at the seventh start | It had waited for the supervisor to give up on a program that refused to run. That once took 397 s, though only 26 s in a repeat. It now takes 27 s on a busy host |
+
+| Option | Why not |
+| --- | --- |
+| clang-tidy on batches of files | Some checks look only at the main file, and one file's use would hide another's unused `using` |
+| Skipping the bodies of the system's functions | Some checks follow an argument into them |
+| The linters beside the tests | Ranks that yield would hand their cores to clang-tidy, and some tests have deadlines |
+
+**Most expected failures had been marked as races,** and so could not fail. Few were. A stop is heard within 16 steps, so a script that leaves more is certain.
+One script now waits for an event where it had used the clock, and one gives a spinning rank time to be seen. A true race states its reason in `tests/known/expected.toml`, and runs only in `scripts/release-check`.
+Freezing the disk while the ranks wait did not make `freeze_during_a_copy_holds_mpirun` certain: the bug then seldom showed, since it needs a write under way.

@@ -90,5 +90,5 @@ That file also crashed the first plugin, which gave `bugprone-forward-declaratio
 | The linters beside the tests | Ranks that yield would hand their cores to clang-tidy, and some tests have deadlines |
 
 **Most expected failures had been marked as races,** and so could not fail. Few were. A stop is heard within 16 steps, so a script that leaves more is certain.
-One script now waits for an event where it had used the clock, and one gives a spinning rank time to be seen. A true race states its reason in `tests/known/expected.toml`, and runs only in `scripts/release-check`.
+One script now kills and stops by events, and one gives a spinning rank time to be seen. A true race states its reason in `tests/known/expected.toml`, and runs only in `scripts/release-check`.
 Freezing the disk while the ranks wait did not make `freeze_during_a_copy_holds_mpirun` certain: the bug then seldom showed, since it needs a write under way.

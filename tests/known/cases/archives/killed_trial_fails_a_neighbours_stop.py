@@ -1,4 +1,4 @@
-"""With no SBX_STORE, a trial with an archive is killed. Its archive's disk is then taken away. Another job, in a folder beside it and with an
+"""With no SBX_STORE, a trial with an archive is killed while its newest save is not archived. Its archive's disk is then taken away. Another job, in a folder beside it and with an
 archive of its own, is stopped after its first save, and must give 75. In the control the trial's archive stays.
 """
 from _site import *
@@ -10,8 +10,16 @@ for _ in range(2):
 trial = subprocess.Popen(words("trial", "archive=tape/trial"), stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
 while not events("trial", "checkpoint_archived") and trial.poll() is None:
     time.sleep(0.05)
-for pid in call("pgrep", "-P", trial.pid)[1].split():
-    os.kill(int(pid), signal.SIGKILL)
+rank = int(call("pgrep", "-P", trial.pid)[1])
+newest = lambda name: max(event["step"] for event in events("trial", name))
+while True:
+    os.kill(rank, signal.SIGSTOP)
+    while set(call("ps", "-L", "-o", "state=", "-p", rank)[1].split()) != {"T"}:
+        time.sleep(0.01)
+    if newest("checkpoint_saved") > newest("checkpoint_archived"): break
+    os.kill(rank, signal.SIGCONT)
+    time.sleep(0.02)
+os.kill(rank, signal.SIGKILL)
 trial.wait()
 if not CONTROL:
     sh("umount tape")

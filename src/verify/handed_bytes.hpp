@@ -36,8 +36,8 @@ class HandedBytes {
   /// The same, with a note of those that the program has cleared since the restore.
   [[nodiscard]] std::vector<Handed> at_first_step();
   /// The refusal of a store whose run may have begun with other bytes, or nothing.
-  [[nodiscard]] std::string why_other(const CheckRecord& stored, const Credentials& credentials,
-                                      bool is_driven) const;
+  [[nodiscard]] std::string why_other(const CheckRecord& stored,
+                                      const Credentials& credentials) const;
   /// The list for a record that has passed that test.
   [[nodiscard]] std::vector<Handed> renewed(std::span<const Handed> stored) const;
   /// Why this start could not take them back to that record's step 0, or nothing.
@@ -70,7 +70,7 @@ class HandedBytes {
   [[nodiscard]] std::string why_other(const Handed& then, const Item& item,
                                       const Credentials& credentials) const;
   [[nodiscard]] static std::string why_other_in_0_4(const Handed& then, const Item& item,
-                                                    const Credentials& credentials, bool is_driven,
+                                                    const Credentials& credentials,
                                                     bool has_finished);
 
   const comm::Communicator* comm_;

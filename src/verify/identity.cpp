@@ -20,7 +20,6 @@ constexpr double kSampleShare = 1e-3;
 constexpr double kEnergyShare = 0.02;
 
 constexpr const char* kAnswerField = "sbx.identity.answer";
-constexpr const char* kEarlyField = "sbx.identity.early";
 constexpr const char* kStepsField = "sbx.identity.steps";
 
 double answer_share(const Subject& subject) {
@@ -222,35 +221,6 @@ void keep_signature(const Subject& subject, const Signature& signature, Identity
       std::ranges::transform(*list, std::back_inserter(sums), &Projection::sum);
   }
   subject.checkpointer->keep(kept_row(kStepsField, sums, 0, 2 * identity.projected_steps));
-}
-
-std::int64_t keep_early_answers(const Subject& subject, const Signature& signature) {
-  const auto& answers = signature.early_answers;
-  const auto count = std::ssize(answers);
-  if (count == 0) return 0;
-  std::vector<double> all(count * answers[0].sums().size());
-  for (std::int64_t n = 0; n < count; ++n) {
-    for (std::int64_t tile = 0; const double sum : answers[n].sums()) all[count * tile++ + n] = sum;
-  }
-  subject.checkpointer->keep(
-      kept_row(kEarlyField, all, count * answers[0].first(), count * answers[0].total()));
-  return count;
-}
-
-bool has_same_early_answers(const Subject& subject, const Signature& signature, std::int64_t count,
-                            std::int64_t steps_done) {
-  const auto& answers = signature.early_answers;
-  if (steps_done == 0 || steps_done > std::min<std::int64_t>(count, std::ssize(answers)))
-    return false;
-  std::vector<double> sums = answers[0].sums();
-  std::vector<double> all(count * sums.size());
-  subject.checkpointer->recall(
-      kept_row(kEarlyField, all, count * answers[0].first(), count * answers[0].total()));
-  for (std::int64_t n = 0; n < steps_done; ++n) {
-    for (std::size_t tile = 0; tile < sums.size(); ++tile) sums[tile] = all[count * tile + n];
-    if (!answers[n].departures(sums, answer_share(subject)).empty()) return false;
-  }
-  return true;
 }
 
 std::optional<Outline> outline_of(const Subject& subject, const Signature& signature,

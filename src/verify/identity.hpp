@@ -37,12 +37,6 @@ Comparison compare_steps(const Subject& subject, const Identity& stored, const S
 /// On rank 0, the store's sums for each step's sources, and then those for its answers.
 std::vector<double> recall_steps(const Subject& subject, const Identity& stored);
 void keep_signature(const Subject& subject, const Signature& signature, Identity& identity);
-/// With these, a run that cannot start over bears a new source in the typical step until it has
-/// taken that. Returns their count.
-std::int64_t keep_early_answers(const Subject& subject, const Signature& signature);
-/// Whether `count` of them are kept, and cover the steps that were taken, which agree with them.
-bool has_same_early_answers(const Subject& subject, const Signature& signature, std::int64_t count,
-                            std::int64_t steps_done);
 /// None unless the signature tells the problem from another. Collective.
 std::optional<Outline> outline_of(const Subject& subject, const Signature& signature,
                                   const Identity& identity);

@@ -379,14 +379,6 @@ class StepAnalysis {
     if (linear_)
       answers_[identity_->typical_step] = checks_.projection_of(checks_.typical_answer());
     const auto large = affine_ ? std::optional(identity_->large_amplitude) : std::nullopt;
-    std::map<std::int64_t, Tiles> early;
-    for (const std::int64_t n : std::span(kinds_).first(linear_ ? 0 : identity_->typical_step)) {
-      if (!early.contains(n)) {
-        answers_[n] =
-            checks_.projection_of(early.emplace(n, checks_.answer(n, large)).first->second);
-      }
-      signature_.early_answers.push_back(early.at(n));
-    }
     std::vector<Projection> answers;
     for (const std::int64_t n : *stand_ins) {
       if (!answers_.contains(n)) answers_[n] = checks_.projection_of(checks_.answer(n, large));

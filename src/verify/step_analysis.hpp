@@ -41,8 +41,6 @@ struct Signature {
   /// To a probe, in the typical step and in the store's.
   std::optional<Tiles> answer{};
   std::optional<Tiles> stored_steps_answer{};
-  /// Those of each step before the typical one, if they are not linear.
-  std::vector<Tiles> early_answers{};
   std::optional<Sketch> samples{};  ///< See `StepChecks::samples`.
   /// What each step makes of a state at rest, and of a probe.
   std::optional<StepProjections> of_sweep{};

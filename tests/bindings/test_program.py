@@ -33,7 +33,7 @@ def test_an_edit_is_seen(way: str, tmp_path: Path, monkeypatch: pytest.MonkeyPat
     assert start("leave", "for_now") == ["0", "10", "55"]
     Path("unused.py").write_text("It is never imported.")
     assert start() == ["10", "20", "210"]
-    client.write_text(client.read_text().replace("total += step", "total += 2 * step"))
+    client.write_text(client.read_text().replace("total[0] += step", "total[0] += 2 * step"))
     assert "has been edited" in run(command, 64).stderr
 
 

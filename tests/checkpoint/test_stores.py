@@ -277,7 +277,7 @@ def test_a_checkpoint_of_format_1_still_opens(tmp_path: Path) -> None:
     assert np.array_equal(np.load(tmp_path / "wave.npy"), np.load(GOLDEN / "wave.npy"))
 
     resumed = solver.solve(GOLDEN / "run.toml", tmp_path / "a", [2, 1], archive=str(archive),
-                           steps=100)
+                           steps=100, positions="nearest")
     assert events(resumed, "restored")[0]["step"] == 60
     exact = solver.solve(GOLDEN / "run.toml", tmp_path / "b", [1, 1], steps=100, compress="off",
                          positions="nearest")

@@ -62,8 +62,9 @@ def test_an_unfinished_group_exports_whole(stores: Path, unbroken: Path) -> None
 
 
 def test_an_unfinished_group_is_refused_with_its_way_on(stores: Path) -> None:
-    def pieces() -> dict[Path, bytes]:
-        return {path: path.read_bytes() for path in stores.glob("leader_sums/**/checkpoints/*/*")
+    def pieces() -> set[tuple[str, bytes]]:
+        return {(path.name, path.read_bytes())
+                for path in stores.glob("leader_sums/**/checkpoints/*/*")
                 if path.suffix in (".piece", ".manifest")}
 
     before = pieces()

@@ -64,7 +64,7 @@ std::string FiredSources::resume(const Solver& solver, std::int64_t steps_done) 
   for (std::int64_t step = 0; solver.sources && step < steps_done; ++step)
     add(step, solver.sources(step));
   auto stored = std::exchange(stored_, {});
-  if (!stored || steps_done == 0) return "";
+  if (!stored || !solver.advance || steps_done == 0) return "";
   const std::size_t count = std::max(stored->peaks.size(), sums_.peaks.size());
   Sums now = sums_;
   for (auto* each : {&now.projections, &now.peaks, &stored->projections, &stored->peaks})
@@ -73,7 +73,7 @@ std::string FiredSources::resume(const Solver& solver, std::int64_t steps_done) 
   for (std::size_t source = 0; source < count; ++source) {
     const double change = std::abs(now.projections[source] - stored->projections[source]);
     if (!(change <= share * std::max(now.peaks[source], stored->peaks[source])))
-      return fmt::format("the source {} places after the first had other amplitudes", source);
+      return fmt::format("source {}, counted from 0, had other amplitudes", source);
   }
   return "";
 }

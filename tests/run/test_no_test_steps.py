@@ -16,6 +16,8 @@ CLIENT = """
     def advance(amplitudes):
         calls.append(amplitudes)
         u[...] = np.sin(gain * u) + amplitudes[0] + 1e9 * amplitudes[1]
+    def sources(n):
+        return [np.cos(n), given["faint"] if n == 3 else 0]
     def after_step(n):
         if n == given["stop"]:
             run.end_here("for_now")
@@ -29,7 +31,7 @@ CLIENT = """
             run.no_test_steps()
         begun = []
         run.solve(advance=advance, after_step=after_step, before_steps=begun.append,
-                  sources=lambda n: [np.cos(n), given["faint"] if n == 3 else 0],
+                  sources=sources,
                   energy=(lambda: float(np.sum(u * u))) if given["tests"] else None)
         if not given["tests"]:
             assert [a[0] for a in calls] == [np.cos(n) for n in range(begun[0], run.steps_done())]
@@ -59,7 +61,7 @@ def test_it_resumes_and_is_extended_on_other_ranks(tmp_path: Path) -> None:
 
 def test_an_edit_is_refused_and_loses_nothing(tmp_path: Path) -> None:
     start(CLIENT, tmp_path, "stop=17")
-    for edit, cause in {"gain=1.01": "gain", "faint=1.01e-9": "source 1 places",
+    for edit, cause in {"gain=1.01": "gain", "faint=1.01e-9": "source 1,",
                         "first=0.5": "another state", "tests=1": "with no test steps"}.items():
         assert cause in start(CLIENT, tmp_path, edit, code=64).stderr
     edited = CLIENT.replace("np.sin", "np.tanh")
@@ -84,3 +86,32 @@ def test_a_tested_run_goes_on_untested_under_a_fingerprint(
     monkeypatch.setenv("SBX_FINGERPRINT", "shot 1")
     assert "step 17" in start(CLIENT, tmp_path).stderr
     assert exported(tmp_path, "out") == pytest.approx(plain(40), rel=1e-12)
+
+
+def test_under_a_fingerprint_a_step_may_replace_an_advance(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SBX_FINGERPRINT", "shot 1")
+    numbered = CLIENT.replace("advance=advance,", "step=lambda n: advance(sources(n)),").replace(
+        "sources=sources,", "")
+    assert numbered != CLIENT
+    for client, stop in (CLIENT, 17), (numbered, 25), (CLIENT, -1):
+        start(client, tmp_path, f"stop={stop}")
+    assert exported(tmp_path, "out") == pytest.approx(plain(40), rel=1e-12)
+
+
+def test_a_stage_whose_step_sums_an_earlier_result_is_not_left_stale(tmp_path: Path) -> None:
+    stages = """
+    image = np.zeros(u.shape)
+    with sbx.exit_on_error():
+        with open_run("first", int(words[0]), compress="off") as run:
+            run.protect_field("u", u, *where)
+            run.solve(**count(u))
+        with sbx.Run(comm, steps=5, checkpoint_folder="second", checkpoint_fingerprint="second",
+                     progress=False) as run:
+            run.protect_field("v", v, *where)
+            run.protect_image("image", image, *where)
+            run.no_test_steps()
+            run.solve(lambda n: (np.add(v, 1, out=v), np.add(image, u * v, out=image)))
+    assert np.all(image == 15 * int(words[0])), image.max()"""
+    for steps in "10", "20":
+        start(stages, tmp_path, steps)

@@ -5,11 +5,11 @@ pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 sbx_part(membership
   SOURCES membership/choice.cpp membership/pmix_exchange.cpp membership/knowledge.cpp
           membership/membership.cpp membership/voting.cpp membership/watching.cpp membership/seating.cpp
-          membership/decision.cpp membership/watch.cpp
+          membership/decision.cpp membership/succession.cpp membership/watch.cpp
   LINK sbx_base fmt::fmt)
 
 sbx_part(launch
-  SOURCES net/address.cpp net/network.cpp net/seal.cpp
+  SOURCES applicant.cpp net/address.cpp net/network.cpp net/seal.cpp
           os/files.cpp os/process.cpp os/scratch.cpp os/stuck_connections.cpp
           os/mpi_segments.cpp os/touched_pages.cpp
           ranks/forwarding.cpp ranks/open_mpi_files.cpp ranks/pages.cpp

@@ -11,7 +11,8 @@ namespace sbx::launch {
 
 struct NodeOptions {
   Settings settings;
-  MemberId self = 0;
+  std::string address;  ///< This node's. If it is no member's, the node asks for a place.
+  std::string contact;  ///< A further member to ask, or nothing.
   std::string machine;  ///< The ranks' `SBX_MACHINE`.
   std::filesystem::path store;
   std::string secret;

@@ -23,7 +23,10 @@ constexpr std::size_t kHalfBytes = 32768;
 /// A record that fits no half goes into one of two places after them. Each has room
 /// for two views of 32,768 members, and the texts.
 constexpr std::size_t kWideBytes = 2 * kHalfBytes;
-constexpr std::array<std::size_t, 4> kPlaces{0, kHalfBytes, kWideBytes, 2 * kWideBytes};
+/// One that has many successors too goes into one of the last two.
+constexpr std::size_t kWidestBytes = std::size_t{1} << 20;
+constexpr std::array<std::size_t, 6> kPlaces{
+    0, kHalfBytes, kWideBytes, 2 * kWideBytes, kWidestBytes, 2 * kWidestBytes};
 /// "sbxvote" and the format's version.
 constexpr std::uint64_t kFormat1 = 0x0165746f76786273;
 constexpr std::uint64_t kFormat2 = 0x0265746f76786273;
@@ -31,7 +34,8 @@ constexpr std::uint64_t kFormat3 = 0x0365746f76786273;
 constexpr std::uint64_t kFormat4 = 0x0465746f76786273;
 constexpr std::uint64_t kFormat5 = 0x0565746f76786273;
 constexpr std::uint64_t kFormat6 = 0x0665746f76786273;
-constexpr std::uint64_t kFormat = 0x0765746f76786273;
+constexpr std::uint64_t kFormat7 = 0x0765746f76786273;
+constexpr std::uint64_t kFormat = 0x0865746f76786273;
 
 struct Half {
   std::uint64_t format = kFormat;
@@ -41,10 +45,11 @@ struct Half {
   static auto fields(auto& self) { return std::tie(self.format, self.checksum, self.votes); }
 };
 
-/// Format 6 lacks a view's last field. Format 5 also lacks what follows a view's start. Format 4
-/// also lacks a position's last three fields, and the common command. Format 3 also lacks a
-/// verdict's steps, a view's start and an ending's job. From the ones before it only the round
-/// matters, since incarnations must go on growing.
+/// Format 7 lacks the successors and the list's digest. Format 6 also lacks a view's last field.
+/// Format 5 also lacks what follows a view's start. Format 4 also lacks a position's last three
+/// fields, and the common command. Format 3 also lacks a verdict's steps, a view's start and an
+/// ending's job. From the ones before it only the round matters, since incarnations must go on
+/// growing.
 Votes migrate(std::span<const std::byte> bytes, std::uint64_t format) {
   base::ByteReader in(bytes, "vote file");
   const auto read = [&in](auto&... field) { (wire::Serial::read(in, field), ...); };
@@ -58,6 +63,7 @@ Votes migrate(std::span<const std::byte> bytes, std::uint64_t format) {
          view.failed_rank, view.rank_failures, view.proven, view.proven_only);
     if (format >= kFormat4) read(view.started_at);
     if (format >= kFormat6) read(view.moved, view.set_aside, view.stand_ins);
+    if (format >= kFormat7) read(view.lost_together);
   };
   const auto read_ending = [&](Ending& ending) {
     read(ending.round, ending.exit_code, ending.cause, ending.quote, ending.view);
@@ -86,7 +92,8 @@ std::optional<Votes> parse_half(std::span<const std::byte> bytes) try {
   base::ByteReader in(bytes, "vote file");
   Half half;
   wire::Serial::read(in, half);
-  const std::array known{kFormat1, kFormat2, kFormat3, kFormat4, kFormat5, kFormat6, kFormat};
+  const std::array known{kFormat1, kFormat2, kFormat3, kFormat4,
+                         kFormat5, kFormat6, kFormat7, kFormat};
   if (std::ranges::count(known, half.format) == 0) return std::nullopt;
   if (half.checksum != base::checksum(half.votes)) return std::nullopt;
   auto votes = half.format == kFormat ? wire::decode<Votes>(half.votes, "vote file")
@@ -98,7 +105,8 @@ std::optional<Votes> parse_half(std::span<const std::byte> bytes) try {
 }
 
 std::optional<Votes> read_votes(const Descriptor& file) {
-  std::vector<std::byte> bytes(kPlaces.back() + kWideBytes);
+  std::vector<std::byte> bytes(
+      std::clamp<off_t>(lseek(file.get(), 0, SEEK_END), 0, kPlaces.back() + kWidestBytes));
   bytes.resize(std::max<ssize_t>(pread(file.get(), bytes.data(), bytes.size(), 0), 0));
   return parse_vote_file(bytes);
 }
@@ -213,10 +221,10 @@ bool VoteFile::write(Votes votes) try {
   Half half{.votes = wire::encode(votes)};
   half.checksum = base::checksum(half.votes);
   const std::vector<std::byte> bytes = wire::encode(half);
-  const bool is_wide = bytes.size() > kHalfBytes;
-  const auto offset = static_cast<off_t>(kPlaces.at(votes.serial % 2 + (is_wide ? 2 : 0)));
+  const std::size_t pair = bytes.size() > kWideBytes ? 4 : bytes.size() > kHalfBytes ? 2 : 0;
+  const auto offset = static_cast<off_t>(kPlaces.at(votes.serial % 2 + pair));
   const bool durable =
-      bytes.size() <= kWideBytes &&
+      bytes.size() <= kWidestBytes &&
       pwrite(file_.get(), bytes.data(), bytes.size(), offset) == std::ssize(bytes) &&
       fdatasync(file_.get()) == 0;
   serial_ += durable ? 1 : 0;

@@ -22,10 +22,11 @@ struct Votes {
   std::string self{};
   std::string scratch{};
   Record record{};
+  std::uint64_t list = 0;  ///< A digest of `--members`. The record's successors hold only for it.
 
   static auto fields(auto& votes) {
     return std::tie(votes.serial, votes.member, votes.members, votes.command, votes.self,
-                    votes.scratch, votes.record);
+                    votes.scratch, votes.record, votes.list);
   }
 };
 

@@ -18,6 +18,7 @@ def problem(tmp_path_factory: pytest.TempPathFactory) -> Problem:
 @pytest.mark.parametrize("name", [
     "kill_one/run/0",
     "kill_all/mpirun/lossless",
+    "machines_are_added/is_given_again",
     "kill_all_in_save/manifest_rename",
     "kill_all_in_restore/repair_rename",
     "two_disks_wiped_while_adopting/1",

@@ -90,6 +90,7 @@ class Nodes:
             port.bind(("127.0.0.1", 0))
             port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self.addresses = [port.getsockname() for port in self._ports]
+        self.listed = count  # The others are not in --members, and join.
         self.options: list[object] = ["--ranks", count]
         self.program: list[object] = [SOLVER, folder, *FOREVER]
         (folder / "secret").touch(mode=0o600)
@@ -98,7 +99,10 @@ class Nodes:
     def start(self, *nodes: int, secret: str = "secret") -> None:
         members = [f"{host}:{port}" for host, port in self.addresses]
         for node in nodes or range(len(members)):
-            command = [SBX, "node", "--members", ",".join(members), "--self", members[node],
+            # A newcomer is also told of the node before it, in case no listed one is left.
+            join = [] if node < self.listed else ["--join", members[node - 1]]
+            command = [SBX, "node", "--members", ",".join(members[:self.listed]),
+                       "--self", members[node], *join,
                        "--machine", f"m{node}", "--store", self.store(node),
                        "--secret-file", self.folder / secret, *self.options, "--", *self.program]
             with open(self.folder / f"log{node}", "ab") as log:

@@ -56,15 +56,15 @@ TEST(Seal, NoBitCanBeFlipped) {
 TEST(Seal, AFrameCannotBeReplayed) {
   const Key secret = random_key();
   const Key challenge = random_key();
-  const Blob frame = Sealer(session_key(secret, challenge, 1)).seal(kText);
-  Opener opener(session_key(secret, challenge, 1));
+  const Blob frame = Sealer(session_key(secret, challenge, "m:1")).seal(kText);
+  Opener opener(session_key(secret, challenge, "m:1"));
   opener.feed(frame);
   EXPECT_EQ(opener.next(), kText);
   opener.feed(frame);
   EXPECT_THROW(opener.next(), Error);
-  EXPECT_THROW(open_one(session_key(secret, random_key(), 1), frame), Error);
-  EXPECT_THROW(open_one(session_key(secret, challenge, 2), frame), Error);
-  EXPECT_THROW(open_one(session_key(random_key(), challenge, 1), frame), Error);
+  EXPECT_THROW(open_one(session_key(secret, random_key(), "m:1"), frame), Error);
+  EXPECT_THROW(open_one(session_key(secret, challenge, "m:2"), frame), Error);
+  EXPECT_THROW(open_one(session_key(random_key(), challenge, "m:1"), frame), Error);
 }
 
 TEST(Seal, ASizeIsRefusedBeforeItsBytesArrive) {
@@ -233,6 +233,25 @@ TEST(VoteFile, Version6KeepsEverything) {
   EXPECT_EQ(record.view.active.size(), 3);
   EXPECT_EQ(record.ending.view, record.view.id());
   EXPECT_EQ(record.ending.exit_code, 3);
+}
+
+TEST(VoteFile, Version7KeepsEverything) {
+  const Record record = record_of_version(7);
+  EXPECT_EQ(record.view.active.size(), 3);
+  EXPECT_EQ(record.ending.view, record.view.id());
+  EXPECT_EQ(record.ending.exit_code, 3);
+}
+
+TEST(VoteFile, HoldsTheMostSuccessors) {
+  const std::filesystem::path store = testing::TempDir() + "sbx-most-" + std::to_string(getpid());
+  Record most{.promised = 2};
+  for (MemberId place = 0; place < static_cast<int>(kMaxSuccessors); ++place)
+    most.successors.claim(place, std::string(kMaxAddress, 'x'));
+  for (const Record& record : {most, Record{.promised = 3}, Record{.promised = 4}, most}) {
+    EXPECT_TRUE(VoteFile(store).write({.members = 32'768, .record = record}));
+    EXPECT_TRUE(VoteFile(store).found().record == record);
+  }
+  std::filesystem::remove_all(store);
 }
 
 TEST(Position, ATeamWithFewerRunsIsFurtherByItsSaves) {

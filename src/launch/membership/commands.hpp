@@ -24,6 +24,9 @@ class Commands {
     all_alike_ &= command == own_;
   }
 
+  /// Another machine has the member's place.
+  void forget(MemberId member) { known_.erase(member); }
+
   [[nodiscard]] bool admits(MemberId member, std::uint64_t command, bool in_job) {
     if (const auto found = known_.find(member); found != known_.end()) {
       changed_ |= found->second != command;

@@ -381,7 +381,14 @@ MemberSet lost_together(const Knowledge& known) {
   if (known.view_is_history() && known.ending.exit_code == static_cast<int>(Exit::run_again))
     return {};
   MemberSet lost = absent(known.view.lost_together);
-  if (const MemberSet now = absent(known.view.active); now.size() > 1) lost.merge(now);
+  MemberSet now = absent(known.view.active);
+  // A successor does not have the store that was lost.
+  for (const Holder& holder : known.successors.list()) {
+    if (known.view.lost_together.contains(holder.place)) lost.insert(holder.place);
+    if (known.view.active.contains(holder.place) && !known.roll_call.holders.contains(holder.place))
+      now.insert(holder.place);
+  }
+  if (now.size() > 1) lost.merge(now);
   return lost;
 }
 

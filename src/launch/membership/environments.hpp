@@ -31,6 +31,9 @@ class Environments {
       peers_[member] = {job, gossip.stamp.life, gossip.environment};
   }
 
+  /// Another machine has the member's place.
+  void forget(MemberId member) { peers_.erase(member); }
+
   /// Whether a member of its job has gone on to another, with a new environment. This holds
   /// whoever first told of that job, and though each host has variables of its own.
   [[nodiscard]] bool is_outlived() const { return is_outlived_; }

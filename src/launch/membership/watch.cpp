@@ -39,6 +39,11 @@ void Watch::depend_on(MemberId member, Time now) {
   peers_.try_emplace(member, Peer{.heard = now}).first->second.needed = now;
 }
 
+void Watch::renew(MemberId member, Time now) {
+  const auto found = peers_.find(member);
+  if (found != peers_.end()) found->second = {.neighbour = found->second.neighbour, .heard = now};
+}
+
 void Watch::expire(Time now) {
   std::erase_if(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;

@@ -37,6 +37,8 @@ class Watch {
   void depend_on(MemberId member, Time now);
   /// The link has had its time to come up.
   void give_up_on(MemberId member) { peers_.at(member).fresh = false; }
+  /// Another machine has the member's place, and its link needs time to come up.
+  void renew(MemberId member, Time now);
   /// Forgets what is no longer needed.
   void expire(Time now);
 

@@ -284,7 +284,8 @@ Gossip Membership::message() const {
   return {.knowledge = std::make_shared<const Knowledge>(known_),
           .stamp = {life_, now_.count()},
           .ranks_of = ranks_up_ ? followed_ : 0,
-          .witness = born_with_history_ || votes_after_.has_value(),
+          .witness = (born_with_history_ || votes_after_.has_value()) &&
+                     durable_.successors == known_.successors,
           .leaving = leaving(),
           .command = commands_.own(),
           .finished = own_finish_,

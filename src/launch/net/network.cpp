@@ -28,6 +28,10 @@ void set_option(tcp::socket& socket, int level, int name, int value) {
   setsockopt(socket.native_handle(), level, name, &value, sizeof value);
 }
 
+std::uint64_t digest_of(const std::string& address) {
+  return base::checksum(wire::encode(address));
+}
+
 }  // namespace
 
 struct Network::Outbound {
@@ -46,27 +50,27 @@ struct Network::Inbound {
   std::string remote;
   Opener opener;
   std::optional<MemberId> from{};
+  std::uint64_t address = 0;  ///< As in `Hello`.
   std::optional<Connection> connection{};
   Clock::time_point used = Clock::now();
 };
 
-Network::Network(asio::io_context& io, const Settings& settings, MemberId self,
+Network::Network(asio::io_context& io, const Settings& settings, Identity self,
                  const std::string& ip, const Key& secret, Handlers handlers)
     : io_(io),
       settings_(settings),
-      self_(self),
+      self_(std::move(self)),
       ip_(asio::ip::make_address_v4(ip)),
       secret_(secret),
-      job_(job_digest(settings)),
       handlers_(std::move(handlers)),
       acceptor_(io),
       resolver_(io),
       sweeper_(io) {
   try {
-    acceptor_ = tcp::acceptor(io, {ip_, parse_address(settings.members[self]).port});
+    acceptor_ = tcp::acceptor(io, {ip_, parse_address(self_.address).port});
   } catch (const std::system_error& error) {
-    throw Error(Exit::bad_input, fmt::format("cannot listen on {}: {}", settings.members[self],
-                                             error.code().message()));
+    throw Error(Exit::bad_input,
+                fmt::format("cannot listen on {}: {}", self_.address, error.code().message()));
   }
   sweep();
 }
@@ -85,6 +89,23 @@ void Network::send(MemberId to, const Message& message) {
     link->connection->write(link->sealer->seal(wire::encode(message)));
   }
   if (is_new) connect(to, link);
+}
+
+void Network::send(const std::string& address, const Message& message) {
+  const auto guest = std::ranges::find(guests_, address) - guests_.begin();
+  if (guest == std::ssize(guests_)) guests_.push_back(address);
+  send(static_cast<MemberId>(kNobody - 1 - guest), message);
+}
+
+const std::string& Network::address_of(MemberId to) const {
+  return to >= 0 ? settings_.members[to] : guests_[kNobody - 1 - to];
+}
+
+void Network::forget(MemberId member) {
+  outbound_.erase(member);
+  endpoints_.erase(member);
+  last_endpoints_.erase(member);
+  next_to_look_up_ = std::min(next_to_look_up_, member);
 }
 
 std::vector<MemberId> Network::unreached(std::vector<RemoteEnd> refused) {
@@ -119,20 +140,21 @@ void Network::look_up_more_names() {
 
 void Network::connect(MemberId to, const std::shared_ptr<Outbound>& link) {
   if (endpoints_.contains(to)) return dial(to, link);
-  const Address address = parse_address(settings_.members[to]);
+  const Address address = parse_address(address_of(to));
   resolver_.async_resolve(
       tcp::v4(), address.host, std::to_string(address.port),
       [this, to, weak = std::weak_ptr(link)](std::error_code error, const auto& results) {
         const auto resolved = weak.lock();
         if (!resolved) return;
         // The sweep drops the link, so a name that does not resolve is not asked for too often.
-        if (error) return warn_once("cannot resolve a member's name", settings_.members[to]);
+        if (error) return warn_once("cannot resolve a member's name", address_of(to));
         const tcp::endpoint endpoint = *results.begin();
         if (ip_.is_loopback() && !endpoint.address().is_loopback()) {
           warn_once("--self is a loopback address here, but other members are not; see /etc/hosts",
-                    settings_.members[self_]);
+                    self_.address);
         }
-        endpoints_[to] = last_endpoints_[to] = endpoint;
+        endpoints_[to] = endpoint;
+        if (to >= 0) last_endpoints_[to] = endpoint;
         dial(to, resolved);
       });
 }
@@ -168,8 +190,9 @@ void Network::answer_challenge(MemberId to, Outbound& link, std::span<const std:
   if (link.challenge.size() > challenge.size()) return hang_up(to, {});
 
   std::ranges::copy(link.challenge, challenge.begin());
-  link.sealer.emplace(session_key(secret_, challenge, to));
-  link.connection->write(link.sealer->seal(wire::encode(Hello{.from = self_, .job = job_})));
+  link.sealer.emplace(session_key(secret_, challenge, address_of(to)));
+  link.connection->write(link.sealer->seal(wire::encode(
+      Hello{.from = self_.place, .job = self_.job, .address = digest_of(self_.address)})));
   for (const Blob& message : std::exchange(link.waiting, {})) {
     link.connection->write(link.sealer->seal(message));
   }
@@ -205,7 +228,7 @@ void Network::admit(tcp::socket socket) {
   auto link = std::make_unique<Inbound>();
   link->number = number;
   link->remote = socket.remote_endpoint(gone).address().to_string();
-  link->opener = Opener(session_key(secret_, challenge, self_), kMaxHelloBytes);
+  link->opener = Opener(session_key(secret_, challenge, self_.address), kMaxHelloBytes);
   const auto drop = [this, number](std::error_code /*why*/) {
     strangers_.erase(number);
     inbound_.erase(number);
@@ -229,16 +252,24 @@ void Network::read(Inbound& link, std::span<const std::byte> bytes) {
   while (const auto frame = link.opener.next()) {
     link.used = Clock::now();
     if (link.from) {
-      handlers_.receive(*link.from, decode_message(*frame, settings_.size()));
+      Message message = decode_message(*frame, settings_.size());
+      // Gossip and offers say themselves who holds the sender's place.
+      const bool is_heard = *link.from == kNobody
+                                ? std::holds_alternative<Knock>(message)
+                                : std::holds_alternative<Gossip>(message) ||
+                                      std::holds_alternative<Offer>(message) ||
+                                      link.address == digest_of(address_of(*link.from));
+      if (is_heard) handlers_.receive(*link.from, std::move(message));
       continue;
     }
     const auto hello = wire::decode<Hello>(*frame, "greeting");
-    if (hello.version != kProtocolVersion || hello.job != job_ || hello.from < 0 ||
+    if (hello.version != kProtocolVersion || hello.job != self_.job || hello.from < kNobody ||
         hello.from >= settings_.size()) {
       throw Error(Exit::bad_input,
                   "ignoring a node with other --members, --ranks or --spares, or another version");
     }
     link.from = hello.from;
+    link.address = hello.address;
     strangers_.erase(link.number);
   }
 }

@@ -25,11 +25,21 @@ class Network {
     std::function<void(const std::string&)> warn;
   };
 
-  Network(asio::io_context& io, const Settings& settings, MemberId self, const std::string& ip,
+  struct Identity {
+    MemberId place = kNobody;
+    std::string address;
+    std::uint64_t job = 0;  ///< The `job_digest` of the settings as they were given.
+  };
+
+  Network(asio::io_context& io, const Settings& settings, Identity self, const std::string& ip,
           const Key& secret, Handlers handlers);
   ~Network();
 
   void send(MemberId to, const Message& message);
+  /// To a node that may have no place.
+  void send(const std::string& address, const Message& message);
+  /// Call it when the member's address has changed in the settings.
+  void forget(MemberId member);
   /// The members on other hosts to which a connection other than the nodes' own is stuck or was
   /// `refused`. One whose name has not been looked up yet is found by a later call.
   [[nodiscard]] std::vector<MemberId> unreached(std::vector<RemoteEnd> refused);
@@ -39,6 +49,7 @@ class Network {
   struct Outbound;
   struct Inbound;
 
+  [[nodiscard]] const std::string& address_of(MemberId to) const;
   void look_up_more_names();
   void connect(MemberId to, const std::shared_ptr<Outbound>& link);
   void dial(MemberId to, const std::shared_ptr<Outbound>& link);
@@ -54,10 +65,10 @@ class Network {
 
   asio::io_context& io_;
   const Settings& settings_;
-  MemberId self_;
+  Identity self_;
+  std::vector<std::string> guests_;  ///< Their links have the numbers below `kNobody`.
   asio::ip::address_v4 ip_;
   Key secret_;
-  std::uint64_t job_;
   Handlers handlers_;
   asio::ip::tcp::acceptor acceptor_;
   asio::ip::tcp::resolver resolver_;

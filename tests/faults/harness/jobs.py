@@ -114,8 +114,10 @@ class Nodes(Job):
         members = {machine: f"{Rig.address(machine)}:{PORT}" for machine in self.machines}
         for machine in self.machines if machines is None else machines:
             name = f"machine{machine}"
+            join = [] if machine in members else ["--join"]
             command = [f"SBX_MACHINE={name}", SBX, "node", "--members", ",".join(members.values()),
-                       "--self", members[machine], "--machine", name, f"--secret-file={secret}",
+                       "--self", f"{Rig.address(machine)}:{PORT}", *join,
+                       "--machine", name, f"--secret-file={secret}",
                        f"--store={self.site.store(machine)}", *self._shape(), "--",
                        *self.wrappers.get(machine, []), *self.program(self.site.out(machine))]
             self.running[machine] = self.rig.start(machine, self._tagged(command, machine),

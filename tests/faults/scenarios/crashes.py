@@ -219,6 +219,44 @@ def spares_then_survivors(trial: Trial) -> None:
     trial.finish()
 
 
+@scenario(then=["goes_on", "is_given_again"])
+def machines_are_added(trial: Trial, then: str) -> None:
+    """The spare is used up. The second loss would leave no majority of the listed members."""
+    trial.rig = Rig(5)
+    trial.launch(Nodes, 2, spares=1)
+    trial.running()
+    for victim, newcomer in (0, 3), (1, 4):
+        trial.kill(victim)
+        trial.wipe(victim)
+        trial.recovered()
+        trial.start(newcomer)
+        trial.wait_until(trial.job.in_touch, "the newcomer's place")
+    if then == "is_given_again":
+        trial.kill_all()
+        trial.start(2, 3, 4)
+        trial.recovered()
+        trial.wait_until(trial.job.in_touch, "every node's return")
+    trial.kill(2)
+    trial.wipe(2)
+    trial.recovered()
+    trial.expect_machines(2)
+    trial.finish()
+
+
+@scenario()
+def waiting_job_takes_a_newcomer(trial: Trial) -> None:
+    trial.rig = Rig(4)
+    trial.launch(Nodes, 3, checkpoint_copies=3)
+    trial.running()
+    trial.kill(1)
+    trial.wipe(1)
+    trial.wait_until(lambda: "too few machines" in trial.logs(), "word that machines are lacking")
+    trial.start(3)
+    trial.recovered()
+    trial.expect_machines(3)
+    trial.finish()
+
+
 @scenario()
 def kill_idle_spare(trial: Trial) -> None:
     trial.launch(Nodes, spares=1)

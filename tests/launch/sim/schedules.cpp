@@ -391,6 +391,72 @@ class Schedule {
     cluster_.run_for(5s);
   }
 
+  /// New machines take the places of more members than the job has. Those were killed, paused or
+  /// cut off, and come back at any time, also all at once and among themselves.
+  void newcomers() {
+    cluster_.program = {.holder_wait = 20s, .has_pieces = true};
+    cluster_.program.takes_back = cluster_.chance(0.5);
+    // With no spare, the job then waits for each newcomer.
+    if (cluster_.chance(0.3)) cluster_.program.copies = cluster_.settings.machines();
+    cluster_.conditions = {
+        .repeats = 0.1, .delay = 1ms + cluster_.draw(30ms), .sync = 1ms + cluster_.draw(100ms)};
+    cluster_.boot_all();
+    const auto saves = [&] {
+      const std::int64_t goal = cluster_.step() + 2 * cluster_.program.save_every;
+      if (!cluster_.run_until([&] { return cluster_.step() >= goal; }, 60s))
+        throw Violation("a job that was given machines did not go on");
+      if (cluster_.saves_passed_over() > 0) throw Violation("a save was passed over");
+    };
+    saves();
+    std::set<MemberId> away;
+    cluster_.cut = [&](MemberId from, MemberId to) {
+      return away.contains(from) != away.contains(to);
+    };
+    for (int losses = std::min(2 * members_, 12); losses > 0; --losses) {
+      const MemberId member = cluster_.draw(members_);
+      note("goes", member);
+      away.insert(member);
+      if (cluster_.chance(0.5)) cluster_.crash(member);
+      const Time deadline = cluster_.now() + 40s;
+      for (;; cluster_.run_for(cluster_.draw(200ms))) {
+        const MemberId asked = cluster_.draw(members_);
+        if (cluster_.now() > deadline) throw Violation("a newcomer got no place");
+        const auto place = cluster_.alive(asked) ? cluster_.join(asked) : std::nullopt;
+        if (place && place != member) throw Violation("a live member's place was offered");
+        if (place) break;
+      }
+      away.erase(member);
+      away.insert(cluster_.machines() - 1);
+      note("has a successor", member);
+      for (int faults = cluster_.draw(4); faults > 0; --faults) {
+        cluster_.run_for(cluster_.draw(100ms));
+        const MemberId any = cluster_.draw(members_);
+        const MemberId former = members_ + cluster_.draw(cluster_.machines() - members_);
+        const int kind = cluster_.draw(5);
+        note(fmt::format("meets kind {}, with former machine {}", kind, former), any);
+        if (kind == 0) cluster_.boot(member);
+        if (kind == 1) cluster_.fail_rank(any, Trouble::interference);
+        if (kind == 2 && former < cluster_.machines() - 1) away.erase(former);
+        for (MemberId each = members_; kind == 3 && each < cluster_.machines(); ++each)
+          cluster_.boot(each);
+      }
+      cluster_.run_for(3s);
+      saves();
+      if (!cluster_.chance(0.1)) continue;
+      note("the job is killed, and given again", 0);
+      for (MemberId each = 0; each < cluster_.machines(); ++each) cluster_.boot(each);
+      saves();
+    }
+    away.clear();
+    cluster_.run_for(3s);
+    cluster_.program.steps = cluster_.step() + 30;
+    if (!cluster_.run_until_all_left(180s)) throw Violation("a node never exited");
+    for (MemberId member = 0; member < members_; ++member) {
+      const Ending& ending = *cluster_.ending(member);
+      if (ending.exit_code != 0) throw Violation("a job with newcomers failed: " + ending.cause);
+    }
+  }
+
   [[nodiscard]] bool had_rivals() const { return cluster_.had_rivals(); }
 
  private:
@@ -570,6 +636,8 @@ int main(int argc, char** argv) {
         sbx::launch::sim::Schedule(seed, count == 1).stopping();
       }
       if (seed % 12 == 1) sbx::launch::sim::Schedule(seed, count == 1).stale_roll_call();
+      if (seed % 13 == 0 && is_due && seed % 12 != 0)
+        sbx::launch::sim::Schedule(seed, count == 1).newcomers();
       with_rivals += beyond_votes.had_rivals() ? 1 : 0;
     } catch (const sbx::launch::sim::Violation& violation) {
       fmt::print("violation with seed {}: {}\n", seed, violation.what());

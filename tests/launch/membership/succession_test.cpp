@@ -1,0 +1,99 @@
+// Machines that take the places of members that are gone.
+#include "../sim/running.hpp"
+
+namespace sbx::launch::sim {
+namespace {
+
+TEST(Succession, NoPlaceIsOfferedWhileEveryMemberLives) {
+  Running cluster(5, 2);
+  cluster.run_for(60s);
+  for (MemberId asked = 0; asked < 5; ++asked) EXPECT_EQ(cluster.join(asked), std::nullopt);
+}
+
+TEST(Succession, AMinorityOffersNoPlace) {
+  // In the second, the minority has all the ranks.
+  for (const int spares : {0, 3}) {
+    Running cluster(5, spares);
+    cluster.cut = [](MemberId from, MemberId to) { return (from < 2) != (to < 2); };
+    for (int second = 0; second < 60; ++second) {
+      cluster.run_for(1s);
+      ASSERT_EQ(cluster.join(0, true), std::nullopt) << second;
+    }
+  }
+}
+
+TEST(Succession, AnEmptyMachineTakesNoPlaceFromHoldersThatTheRunAwaits) {
+  Running cluster(7, 2, {.has_pieces = true});
+  for (const MemberId member : {1, 2}) cluster.crash(member);
+  cluster.run_for(50s);
+  EXPECT_EQ(cluster.join(0), std::nullopt);
+  cluster.boot(1);
+  ASSERT_TRUE(cluster.run_until_step(30s));
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.join(0), 2);
+  EXPECT_EQ(cluster.saves_passed_over(), 0);
+}
+
+TEST(Succession, AJobThatWaitsForMachinesTakesANewcomer) {
+  Running cluster(3, 0, {.copies = 3, .has_pieces = true});
+  cluster.crash(1);
+  cluster.run_for(1s);
+  ASSERT_FALSE(cluster.run_until_step(40s));
+  ASSERT_EQ(cluster.join(0), 1);
+  EXPECT_TRUE(cluster.run_until_step(20s));
+  EXPECT_EQ(cluster.saves_passed_over(), 0);
+}
+
+TEST(Succession, FormerMembersStartNoJobAmongThemselves) {
+  Running cluster(3, 1);
+  for (const MemberId member : {0, 1, 2}) {
+    cluster.crash(member);
+    cluster.run_for(20s);
+    ASSERT_EQ(cluster.join((member + 1) % 3), member);
+    cluster.run_for(10s);
+  }
+  const std::size_t views = cluster.views().size();
+  cluster.cut = [](MemberId from, MemberId to) { return (from < 3) != (to < 3); };
+  for (const MemberId former : {3, 4, 5}) cluster.boot(former);
+  cluster.run_for(200s);
+  for (const MemberId former : {3, 4, 5}) EXPECT_FALSE(cluster.alive(former));
+  EXPECT_EQ(cluster.views().size(), views);
+  EXPECT_TRUE(cluster.run_until_step(1s));
+}
+
+TEST(Succession, ANewcomerDoesNotVoteUntilMostOthersHaveItsClaimOnDisk) {
+  Running cluster(3, 1);
+  cluster.crash(2);
+  cluster.run_for(20s);
+  cluster.break_disk(1, true);
+  ASSERT_EQ(cluster.join(0), 2);
+  cluster.run_for(20s);
+  cluster.crash(1);
+  cluster.run_for(1s);
+  EXPECT_FALSE(cluster.run_until_step(60s));
+}
+
+TEST(Succession, OfTwoClaimsToAPlaceEveryMemberKeepsTheSame) {
+  Successors one;
+  Successors other;
+  one.claim(1, "a:1");
+  other.claim(1, "b:1");
+  EXPECT_THAT(Successors(other).merge(one), testing::IsEmpty());
+  EXPECT_THAT(one.merge(other), testing::ElementsAre(1));
+  EXPECT_EQ(one, other);
+}
+
+TEST(Succession, AmongAHundredANewcomerTakesTheNextLostSeat) {
+  Running cluster(100, 1);
+  cluster.crash(50);
+  cluster.run_for(15s);
+  ASSERT_EQ(cluster.join(51), 50);
+  cluster.run_for(15s);
+  cluster.crash(7);
+  cluster.run_for(1s);
+  ASSERT_TRUE(cluster.run_until_step(15s));
+  EXPECT_EQ(cluster.last_view().active.size(), 99);
+}
+
+}  // namespace
+}  // namespace sbx::launch::sim

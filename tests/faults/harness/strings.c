@@ -9,6 +9,7 @@
 #include <fftw3-mpi.h>
 #include <math.h>
 #include <sbx/series.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 
@@ -99,19 +100,23 @@ static sbx_status append(void* context, int64_t steps_done) {
   return SBX_OK;
 }
 
-static void write_states(void) {
+/* Returns a digest of this rank's part. */
+static double write_states(void) {
+  double digest = 0;
   MPI_File file = MPI_FILE_NULL;
   MPI_File_open(MPI_COMM_SELF, in_out("states.f64"), MPI_MODE_CREATE | MPI_MODE_WRONLY,
                 MPI_INFO_NULL, &file);
   for (int64_t array = 0; array < 2 * STEPS / FRAME_STEPS; ++array) {
     sbx_check(sbx_series_read(series[array % 2], (array / 2 + 1) * FRAME_STEPS, NULL, bent));
+    for (int64_t i = 0; i < size; ++i) digest += (double)(array + i + 1) * bent[i];
     MPI_File_write_at(file, (array * N + first) * PLANE * 8, bent, (int)size, MPI_DOUBLE,
                       MPI_STATUS_IGNORE);
   }
   MPI_File_close(&file);
+  return digest;
 }
 
-/* It reads its series before the run's end, unless an earlier start has taken the last step. */
+/* It reads its series in the last step's output, and again after the verdict. Both must agree. */
 static void take_tasks(int has_tests) {
   sbx_task_options options = sbx_default_task_options();
   options.energy = has_tests;
@@ -119,6 +124,7 @@ static void take_tasks(int has_tests) {
   if (!has_tests) sbx_check(sbx_no_test_steps(run));
   sbx_check(sbx_plan_tasks(run, &options));
   int has_written = 0;
+  double digest = 0;
   sbx_task task = SBX_NO_TASK;
   for (int64_t n = 0; sbx_check(sbx_next(run, &task, &n)), task != SBX_NO_TASK;) {
     double value = 0;
@@ -131,7 +137,7 @@ static void take_tasks(int has_tests) {
     } else if (task == SBX_OUTPUT) {
       append(NULL, n);
       has_written = n == STEPS;
-      if (has_written) write_states();
+      if (has_written) digest = write_states();
     } else if (has_tests) {
       sbx_check(sbx_get_amplitudes(run, &value, 1));
       advance(NULL, &value);
@@ -139,7 +145,10 @@ static void take_tasks(int has_tests) {
       step(NULL, n);
     }
   }
-  if (!has_written) write_states();
+  if (write_states() != digest && has_written) {
+    fputs("the series changed after the last step\n", stderr);
+    MPI_Abort(MPI_COMM_WORLD, 1);
+  }
 }
 
 static void take_steps(const char* loop) {

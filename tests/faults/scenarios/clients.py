@@ -48,7 +48,7 @@ def series(trial: Trial, name: str) -> None:
 @scenario(name=["kill_all/run/lossless", "long_pause/piece_rename", "terminate/every_process",
                 "thirty_restarts/lossless"])
 def run_of_own_loop(trial: Trial, name: str) -> None:
-    """It is exact, and sbx has no solver to compare with its store."""
+    """It is exact, and sbx takes no test steps to compare it with its store."""
     trial.use(client := OwnLoop(trial.site.root / "problem"))
     client.fingerprint = "strings"
     trial.compress = "lossless"

@@ -2,6 +2,7 @@
 import shutil
 import signal
 import time
+from pathlib import Path
 
 from tests.faults.harness import processes
 from tests.faults.harness.clients import OwnLoop, Strings
@@ -67,15 +68,25 @@ def after_the_run(trial: Trial, fault: str) -> None:
 
 def with_nothing_to_compare(trial: Trial) -> OwnLoop:
     trial.use(client := OwnLoop(trial.site.root / "problem"))
+    client.program = [shutil.copy(client.program[0], trial.site.root)]
     trial.compress = "lossless"
     return client
 
 
+def rebuild(client: OwnLoop) -> None:
+    """With no test steps and no fingerprint, sbx knows the step only by the program's bytes."""
+    draft = Path(shutil.copy(client.program[0], f"{client.program[0]}.new"))
+    with open(draft, "ab") as program:
+        program.write(b"edited")
+    draft.replace(client.program[0])
+
+
 @scenario(fault=["kill_one", "kill_ranks", "pause", "cut"])
 def no_fingerprint_own_restart(trial: Trial, fault: str) -> None:
-    with_nothing_to_compare(trial)
+    client = with_nothing_to_compare(trial)
     trial.launch(Nodes, 5)
     trial.running()
+    rebuild(client)
     strike(trial, fault, 0, lambda: trial.trap("started"))
     trial.finish()
 
@@ -91,9 +102,7 @@ def no_fingerprint_given_again(trial: Trial, kind: type[Job]) -> None:
     trial.kill_all()
     saved = {name: copies for name, copies in contents(trial).items()
              if name.startswith(str(trial.saved()[-1]))}
-    client.program = [shutil.copy(client.program[0], trial.site.root)]
-    with open(client.program[0], "ab") as program:
-        program.write(b"edited")
+    rebuild(client)
     trial.start()
     trial.finish(BAD_INPUT)
     trial.expect("fingerprint" in trial.logs(), "the refusal does not ask for a fingerprint")

@@ -79,15 +79,15 @@ def test_a_kept_snapshot_follows_the_last_output(tmp_path: Path) -> None:
 
 def test_so_does_that_of_a_run_which_has_ended_early(tmp_path: Path) -> None:
     check("""
-    for every in 5, 4:
+    for first, steps in (4, {"every": 4}), (5, {"every": 5}), (7, {"at": [7]}), (4, {"every": 4}):
         u[...] = 0
         with open_run("run", 20, compress="lossless") as run:
             run.protect_field("u", u, *where)
-            run.output_steps(every)
+            run.output_steps(**steps)
             run.solve(**count(u),
                       after_step=lambda n: (run.keep("snapshot", u, *where), run.end_here()))
             run.recall("snapshot", v, *where)
-            assert np.all(v == every)""", tmp_path)
+            assert np.all(v == first)""", tmp_path)
 
 
 def test_a_combined_peak_need_not_change_as_one_share_did(tmp_path: Path) -> None:

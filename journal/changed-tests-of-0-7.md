@@ -1,0 +1,38 @@
+# The tests that the one loop changed
+
+The held loop, the loop on `end_step`, `Turns`, windows and inner runs went in 0.7, so their tests were ported or deleted. A model that had written none of those ports judged them.
+
+## The fault campaign and the surveys
+
+It read all of commit 0f6cd074. No limit, timeout or seed changed. A scenario's draws follow its name, and the names stayed. The eighteen that `scripts/test` runs are the same.
+
+| Change | Verdict |
+| --- | --- |
+| The C client `held` reads its series in the last output task | **Weaker, and mended.** It used to read after the verdict, so a verdict that harmed a frame would have passed. It now reads at both times, and the two must agree |
+| `no_fingerprint_own_restart/*` | **Weaker, and mended.** The same program with declared inputs can now be compared, so the restart no longer rested on the launcher alone. The executable is now edited before the fault |
+| `no_fingerprint_given_again/*` edits the executable | As strict. The old program had nothing to compare, and the new one has only that |
+| The Fortran client is on the loop of tasks | As strict. It writes and keeps at the same steps |
+| `own` and `own_loop` have no test steps | As strict in their checks. `first_keep_of_a_start` now keeps before the save, since nothing can follow one. Its old bug cannot be written |
+| Both migrations use `solve` | As strict. One still ends with 75 for its second pass, and the other does not |
+| `in_turn_killed`, the shape `in_turn`, the check of one cut, `turns_audited` | Gone with `Turns`. Kills at a drawn stage of a survey's save remain, in `survey_killed_again_and_again` |
+| The survey `turns` is now `product` | As strict: the same judge, limit and seeds, and the image also bears the frames' bound of 1e-4 |
+
+After the two mends these passed, once each with seed 1: `no_fingerprint_own_restart/pause` and `kill_one`, `no_fingerprint_given_again/mpirun`, `again_after_the_verdict/failed/held`, `both_holders_away/held/soon` and `in_the_verdict/failed/kill_one`.
+
+## The other tests
+
+This was a skim. It read the porters' lists of changed assertions, and searched commits b83a57a3, 8f0488bf, aa01a9d4 and 8a6edb9f for changed inequalities and sleeps. It did not read the deleted tests.
+
+| Change | Verdict |
+| --- | --- |
+| `Collectives.OfAResumeAreBounded`, 157 to 170 | Needed. The count now runs to `before_steps` of `solve`, and not to the end of `restore`. The porter measured 160, so the slack fell from 13 to 10. The 16 further calls were not traced |
+| `test_the_steps_wait_for_an_overdue_save` looks in step 12 | As strict. That is the first output after the step that must wait |
+| `audit(inf)` is `steps_given_up == 0` | As strict |
+| A tighter bound takes the steps again, where `end_step` was refused | As strict. That is `solve`'s rule |
+| The frames at step 10 are {10}, not {9, 10} | Needed. The erasure now comes before the checkpoint |
+| `test_the_earlier_settings_go_back_to_a_result_of_0_3` | The program now gives the 75 itself, so that code shows nothing. The test's subject, the way back, is still asserted |
+| Refusals of calls that no longer exist | Gone with those calls |
+| The swapped field under `no_test_steps` was deleted | **Weaker, and since restored:** `test_a_small_swapped_field_is_refused_with_no_test_steps` |
+| An initial state that is set in `before_steps` resumed with no fingerprint | **Weaker, and since restored:** `test_before_steps_hides_no_edit_and_no_test_state` |
+| `test_threshold_of_0_4` was refused at 6, not at 4 | **Weaker, and since restored.** It hid a bug |
+| An early end's snapshot was tested from every 5 steps to 4, not from 4 to 5 | **Weaker, and mended.** It hid [a bug](bugs/early-end-kept-an-old-snapshot.md). Both directions are now tested |

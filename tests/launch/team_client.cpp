@@ -65,6 +65,7 @@ void solve(const Words& words, int rank) {
   std::vector<double> u(8);
   run.protect(sbx::Field<double>{
       .name = "u", .values = u, .grid = {2, 2, 2}, .box = {{0, 0, 0}, {2, 2, 2}}});
+  run.no_inputs();
 
   sbx::Solver solver;
   solver.sources = [](std::int64_t) { return std::vector{1.0}; };

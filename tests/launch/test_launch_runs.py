@@ -165,6 +165,7 @@ TEAMS = """if True:
                          checkpoint_copies=1, checkpoint_folder=f"shot{rank}",
                          checkpoint_archive=Path(f"shared{rank}/archive").absolute()) as run:
                 run.protect_field("u", u, u.shape, ((0, 0, 0), u.shape))
+                run.no_inputs()
                 run.solve(sources=lambda n: [1.0], advance=lambda a: np.add(u, a[0], out=u),
                           energy=lambda: float(np.sum(u * u)), after_step=after_step,
                           last_step=5 if is_first else 20_000)

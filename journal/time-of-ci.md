@@ -92,3 +92,6 @@ That file also crashed the first plugin, which gave `bugprone-forward-declaratio
 **Most expected failures had been marked as races,** and so could not fail. Few were. A stop is heard within 16 steps, so a script that leaves more is certain.
 One script now kills and stops by events, and one gives a spinning rank time to be seen. A true race states its reason in `tests/known/expected.toml`, and runs only in `scripts/release-check`.
 Freezing the disk while the ranks wait did not make `freeze_during_a_copy_holds_mpirun` certain: the bug then seldom showed, since it needs a write under way.
+
+**The tests' order has little left to give.** A model of CTest's packing took the times of 135 of 325 tests from a busy host, and drew the others. It ended 8% after the bound that the reserved cores set.
+Starting 24 more long tests early changed nothing there, and starting all tests of three or four cores first cost 3%. Neither was kept.

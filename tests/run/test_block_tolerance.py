@@ -38,11 +38,11 @@ def test_blocks_are_bounded_through_a_restart(way: str, tmp_path: Path) -> None:
     assert says_no_bound(result, tmp_path) == {True}
 
 
-def test_a_resume_without_it_still_says_so(tmp_path: Path) -> None:
+def test_a_resume_without_it_starts_over(tmp_path: Path) -> None:
     start(tmp_path, code=75, block_tolerance=1e-4, stop_at=10)
     for steps in 40, 40, 50:
         result = start(tmp_path, steps=steps)
-        assert result["worst_block"] == 0 and says_no_bound(result, tmp_path) == {True}
+        assert result["error"] < 1e-13 and says_no_bound(result, tmp_path) == {False}
 
 
 def test_a_start_that_asks_for_less_error_takes_the_steps_again(tmp_path: Path) -> None:

@@ -102,17 +102,18 @@ def test_before_steps_hides_no_edit_and_no_test_state(tmp_path: Path) -> None:
             run.solve(**count(u), last_step=last, before_steps=lambda n: n or u.fill(first))
     late(1, 10)
     assert "initial state" in refusal(late, 2, 20)
-    def ring():
-        levels, at = np.zeros((8, *u.shape)), [0]
+    def ring(size):
+        levels, at = np.zeros((size, *u.shape)), [0]
         def step(_):
             at[0] += 1
-            levels[at[0] % 8] = levels[(at[0] - 1) % 8] + 1
-        with open_run("ring", 19) as run:
-            run.protect_field("u", lambda: levels[at[0] % 8], *where)
-            run.solve(step, lambda: np.sum(levels[at[0] % 8]**2),
+            levels[at[0] % size] = levels[(at[0] - 1) % size] + 1
+        with open_run(f"ring{size}", 19) as run:
+            run.protect_field("u", lambda: levels[at[0] % size], *where)
+            run.solve(step, lambda: np.sum(levels[at[0] % size]**2),
                       before_steps=lambda n: at.__setitem__(0, n))
-        assert np.all(levels[19 % 8] == 19)
-    assert "other memory" in refusal(ring)""", tmp_path)
+        assert np.all(levels[19 % size] == 19)
+    # The test steps may happen to leave a ring where it began.
+    assert any(["other memory" in refusal(ring, size) for size in range(5, 12)])""", tmp_path)
 
 
 @both

@@ -72,23 +72,26 @@ exchange::Echo LocalSteps::call(std::int64_t n, const Step& load, double amplitu
 void LocalSteps::require_results_used(std::int64_t n, const Step& load, double amplitude,
                                       std::span<const exchange::Use> uses) const {
   if (uses.empty()) return;
-  const auto result = [&](std::optional<exchange::Use> spoiled) {
+  const auto result = [&](std::int64_t step, std::optional<exchange::Use> spoiled) {
     load();
     const exchange::Echo echo = locally(amplitude, [&] {
       if (spoiled) trial_->exchanger().spoil(*spoiled, loud());
-      trial_->step(n);
+      trial_->step(step);
     });
     return std::pair(trial_->state().digest(), echo.exchanges);
   };
-  const auto plain = result({});
+  const auto plain = result(n, {});
+  // An exchange that only serves a diagnostic leaves the step like any other.
+  const std::int64_t typical = std::min(identity_->typical_step, trial_->subject().last_step - 1);
+  if (typical != n && trial_->subject().comm->all(result(typical, {}).first == plain.first)) return;
   for (const exchange::Use use : uses) {
-    if (trial_->subject().comm->any(result(use) != plain)) continue;
+    if (trial_->subject().comm->any(result(n, use) != plain)) continue;
     remove_log();
     throw Error(Exit::bad_input,
                 fmt::format("step {} uses a plan more often than the steps before, and ignores "
                             "what one of those exchanges delivers. If it keeps the first result, "
-                            "that was of test values. Make that exchange before the loop, "
-                            "or give it a plan of its own",
+                            "that was of test values. Make that exchange before the loop "
+                            "or in after_step, or give it a plan of its own",
                             n));
   }
 }

@@ -56,7 +56,7 @@ TEST_F(Bodies, ATermBeforeTheFirstStepOfAResumeIsRefusedOnAllRanks) {
     next.solver.before_steps = [&](std::int64_t) {
       if (world_rank() == 1) next.add_term();
     };
-    EXPECT_THAT([&] { next.solve(); }, is_refused("image has changed between the restore"));
+    EXPECT_THAT([&] { next.solve(); }, is_refused("image has changed in before_steps"));
   }
   expect_resume_at(kSaved);
 }
@@ -82,7 +82,7 @@ TEST_F(Bodies, NorMayAResumeUpdateAKeptArrayBeforeItsFirstStep) {
     return sum[0];
   };
   start(kSaved + 2, false);
-  EXPECT_THAT([&] { start(kSteps, true); }, is_refused("sum was read and then replaced"));
+  EXPECT_THAT([&] { start(kSteps, true); }, is_refused("sum has changed in before_steps"));
   EXPECT_EQ(start(kSteps, false), kImage);
 }
 
@@ -91,7 +91,7 @@ TEST_F(Bodies, BeforeStepsMayChangeAFreshStartButNoResume) {
     Tally tally(folder);
     tally.solver.before_steps = [&](std::int64_t) { tally.advance(); };
     if (resumes) {
-      EXPECT_THAT([&] { tally.solve(); }, is_refused("u has changed between the restore"));
+      EXPECT_THAT([&] { tally.solve(); }, is_refused("u has changed in before_steps"));
     } else {
       crash_after(kSaved + 2, tally.run, tally.solver);
     }

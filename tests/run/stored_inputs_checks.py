@@ -193,4 +193,5 @@ def check_box_sizes() -> None:
             expect(refusal, "" if is_linear else "CHANGED_INPUTS", parts)
 
 
+sbx.join_job(WORLD, "independent")
 globals()["check_" + sys.argv[2]]()

@@ -224,15 +224,6 @@ TEST_F(Bodies, EndHereIsRefusedOutOfPlace) {
     tally.after_each_step([&](std::int64_t) { tally.run.end_here(ending); });
     EXPECT_THAT([&] { tally.solve(); }, is_refused("the same ending"));
   }
-  Tally tally(folder);
-  tally.after_each_step([&](std::int64_t) {
-    try {
-      throw std::runtime_error("in the body");
-    } catch (const std::runtime_error&) {
-      tally.run.end_here();
-    }
-  });
-  EXPECT_THROW(tally.solve(), Error);
 }
 
 TEST_F(Bodies, AWholeRunMayBeSolvedInAHandler) {

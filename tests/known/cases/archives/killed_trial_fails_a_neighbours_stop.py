@@ -3,6 +3,7 @@ archive of its own, is stopped after its first save, and must give 75. In the co
 """
 from _site import *
 
+MPIRUN = "mpirun -q --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1".split()
 words = lambda out, *more: list(map(str, [*MPIRUN, "-n", 1, *wave("compress=off", "checkpoint_every_steps=100", "checkpoint_copies=1", "steps=1000000", *more, out=out)]))
 sh("mkdir tape; mount -t tmpfs -o ro none tape; mount -t tmpfs none tape")
 for _ in range(2):

@@ -91,6 +91,7 @@ That file also crashed the first plugin, which gave `bugprone-forward-declaratio
 
 **Most expected failures had been marked as races,** and so could not fail. Few were. A stop is heard within 16 steps, so a script that leaves more is certain.
 One script now kills and stops by events, and one gives a spinning rank time to be seen. A true race states its reason in `tests/known/expected.toml`, and runs only in `scripts/release-check`.
+Three runs did not prove a script certain: `blocks_between_start_and_finish` hung five times running, and then in only four of nine tries. Its 2 MB could all leave inside `start`. With 16 MB it hung in 24 of 24.
 Freezing the disk while the ranks wait did not make `freeze_during_a_copy_holds_mpirun` certain: the bug then seldom showed, since it needs a write under way.
 
 **The tests' order has little left to give.** A model of CTest's packing took the times of 135 of 325 tests from a busy host, and drew the others. It ended 8% after the bound that the reserved cores set.

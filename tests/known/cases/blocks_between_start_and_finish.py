@@ -3,15 +3,15 @@ it after its `finish`.
 
 With MPI_Ialltoall that is a sound program. With a plan it deadlocks, since data moves only
 inside sbx's calls. It is right if it ends with the right values. With `control` rank 0 finishes
-before it receives.
+before it receives. Each rank sends 16 MB, since up to 4 MB may leave inside `start`.
 """
 from launch import launch
 
 launch(2, limit_s=20, may_refuse=False)
 from client import *
 
-rows, columns = slabs(128, 128, 64)
-field = np.random.default_rng(1).normal(size=(128, 128, 64))
+rows, columns = slabs(128, 128, 512)
+field = np.random.default_rng(1).normal(size=(128, 128, 512))
 lines = np.zeros(columns.extent)
 with sbx.exit_on_error(), sbx.Run(comm, steps=1, progress=False) as run:
     plan = run.plan_transpose(float, rows, columns)

@@ -50,6 +50,8 @@ A trial of the deletion built, and passed 86 of the 89 tests that it was given. 
 - **The seal** also refused a `before_steps` that changes the state, a sum or a kept array in a resume, which each start would do again. That is now one comparison around the call. `bearable` gets the same.
 - **The watch for swapped buffers** seemed to fall under the new word, that all state is protected. But `std::swap` of two pointers is the commonest slip of all, and 0.6 refused it. It stays for runs with no test steps.
   It lost its exception for a few values that "may be an output", which is how a small swapped field had got past it. Such an output is now protected as an image.
+- **The watch on rings** stays too. A tester resumed `ring[n % 3]` into the wrong buffers once it had gone, 9% off.
+- **An untested step is as unseen as a body.** A stage that summed an earlier run's field in its step kept a stale image, until it counted as one.
 - **Python's watch on initial arrays** stays for the same runs. A test step moves a solver off the arrays that the restore has overwritten, and without one nothing does.
 - **Taking a run again** whose store may be another shot's had been dropped by mistake.
 - **A store of 0.4 that was finished early** does not say whether for good. Its guard compared a count that lags by one in `after_step`, so under `solve` it was wrong in 0.6 too: 15 for 10.

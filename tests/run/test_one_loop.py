@@ -129,3 +129,20 @@ def test_teams_with_no_body_must_say_that_they_are_independent(tmp_path: Path,
                 run.no_test_steps()
             run.solve(**count(u))
     assert "join_job" in refusal(team)""", tmp_path, is_tested)
+
+
+def test_a_ring_by_the_steps_number_is_refused_with_no_test_steps(tmp_path: Path) -> None:
+    check("""
+    def leapfrog(size, last):
+        ring, now = [np.ones(u.shape) for _ in range(size)], [0]
+        def step(n):
+            ring[(n + 1) % size][...] = 1.9 * ring[n % size] - ring[(n - 1) % size]
+            now[0] = n + 1
+        with open_run(f"ring{size}", 40) as run:
+            run.protect_field("u", lambda: ring[now[0] % size], *where)
+            run.protect_field("old", lambda: ring[(now[0] - 1) % size], *where)
+            run.no_test_steps()
+            run.solve(step, last_step=last)
+    for size in 3, 4:
+        leapfrog(size, 17)
+        assert "depends on the step's number" in refusal(leapfrog, size, 40)""", tmp_path)

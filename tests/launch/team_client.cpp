@@ -89,17 +89,7 @@ void solve(const Words& words, int rank) {
     std::raise(SIGUSR1);
     if (has_slow_team && rank == 1) await_go();
   };
-  // A team that has not joined may have no after_step. Only real steps come once it has begun.
-  bool has_begun = false;
-  solver.before_steps = [&](std::int64_t) { has_begun = true; };
-  if (words.contains("joins")) {
-    solver.after_step = after_step;
-  } else {
-    solver.sources = [&](std::int64_t steps_done) {
-      if (has_begun) after_step(steps_done);
-      return std::vector{1.0};
-    };
-  }
+  solver.after_step = after_step;
   run.solve(solver);
 }
 

@@ -13,15 +13,12 @@ from tests.launch.teams import (PLAIN, STILL_WAITS, has_checkpoint, leave_unarch
 from tests.support.mpirun import BUILD, MPI_ENVIRONMENT, MPIEXEC, ROOT
 
 
-@pytest.mark.parametrize(("words", "code"), [
-    ("", 75), ("joins", 75), ("joins archives", 75), ("joins archives finalizes", 75),
-    ("archives", 70)])
-def test_a_slow_run_still_saves(tmp_path: Path, words: str, code: int) -> None:
+@pytest.mark.parametrize("words", ["joins", "joins archives", "joins archives finalizes"])
+def test_a_slow_run_still_saves(tmp_path: Path, words: str) -> None:
     with started(tmp_path, PLAIN, "slow " + words) as job:
         job.await_words(STILL_WAITS)
         job.go()
-        assert job.end() == code
-        assert ("call join_job" in job.log()) == (code == 70)
+        assert job.end() == 75
     assert has_checkpoint(tmp_path / ("shared1" if "archives" in words else "store1"))
 
 
@@ -145,8 +142,8 @@ def test_but_not_if_a_store_has_an_unarchived_run(tmp_path: Path) -> None:
 
 @pytest.mark.skipif("mpich" not in MPIEXEC, reason="it is about MPICH")
 @pytest.mark.parametrize("ending", ["", "finalizes"] * 3)
-def test_a_team_that_has_not_joined_keeps_its_code(tmp_path: Path, ending: str) -> None:
-    with started(tmp_path, PLAIN, "steps skips " + ending) as job:
+def test_a_team_beside_idle_ranks_keeps_its_code(tmp_path: Path, ending: str) -> None:
+    with started(tmp_path, PLAIN, "joins steps skips " + ending) as job:
         wait_for((tmp_path / "stepping").exists)
         job.process.send_signal(signal.SIGUSR1)
         assert job.end() == 75

@@ -41,7 +41,7 @@ At first the ranks moved to the next seat, to stay in their team. But neighbours
 They now move half-way round the seats. That may take one machine from another team, which then reads its second copies.
 Two machines in opposite seats that share a fault still pass for a bug, if one alone crashes twice and then the other alone. The job then ends with that crash's message.
 No rule with three starts can mend that. A bug in rank 0 and a fault of rank 0's machines give the same three reports, whichever seats are tried, and the bug must end the job then. More starts only raise the number of sick machines that it takes.
-`sick_machines_in_opposite_seats` shows it.
+So such a crash [now gets a fourth start](bugs/two-sick-machines-pass-for-a-bug.md).
 
 A move that worked used to be forgotten: the ranks got on, and the next restart put them back where they had crashed twice. But it has shown that the fault was the machine's.
 

@@ -79,7 +79,15 @@ void count_failure(const Settings& settings, const Knowledge& known, const Repor
   } else if (report.where == kNobody || !named.contains(report.where)) {
     if (gain == Gain::none && follows_ranks(settings, known, report)) {
       next.moved = last.moved;
-      // So the two crashes before were the program's too.
+      // Both machines may be sick. If they are few, the ranks of both are tried on two others.
+      MemberSet both = last.moved;
+      both.insert(report.where);
+      if (both.size() == 2 && are_few(both, last)) {
+        next.moved = both;
+        next.strikes += 2;
+        return;
+      }
+      // So the crashes before were the program's too.
       next.strikes = std::max(next.strikes, kStrikesPerFailure + kStrikesPerRepeatedBug);
     }
     // The crash before seemed to be a machine's.

@@ -114,6 +114,38 @@ TEST(Retries, AFaultThatNeighboursShareIsNotTakenForABug) {
   EXPECT_EQ(cluster.views().size(), 3);
 }
 
+TEST(Retries, NoTwoSickMachinesOfFourOrMorePassForABug) {
+  for (const auto& [members, spares] : {std::pair(4, 0), {6, 0}, {9, 2}}) {
+    for (MemberId other = 1; other < members; ++other) {
+      Running cluster(members, spares);
+      cluster.program.step = 1000s;
+      cluster.run_for(4s);
+      const auto is_sick = [&](MemberId member) { return member == 0 || member == other; };
+      for (int failure = 0; failure < 3 && is_sick(cluster.seats().front()); ++failure) {
+        crash_on(cluster, cluster.seats().front());
+        cluster.run_for(4s);
+      }
+      EXPECT_FALSE(is_sick(cluster.seats().front())) << other << " of " << members;
+      EXPECT_TRUE(cluster.alive(1)) << other << " of " << members;
+    }
+  }
+}
+
+TEST(Retries, OnFourMachinesOrMoreABugInOneRankGetsFourStarts) {
+  for (const int rank : {0, 5, 23}) {
+    Running cluster(8, 2);
+    cluster.program.step = 1000s;
+    for (int failure = 0; failure < 4; ++failure) {
+      cluster.run_for(4s);
+      EXPECT_EQ(cluster.last_view().drained.size(), 0);
+      cluster.show(Seating(cluster.settings, cluster.last_view()).member_of_rank(rank), {},
+                   {.trouble = Trouble::crash, .exit_code = 1, .rank = rank});
+    }
+    cluster.expect_exits(1, 5s);
+    EXPECT_EQ(cluster.views().size(), 4);
+  }
+}
+
 TEST(Retries, TwoCrashesOnOneMachineDoNotDrainIt) {
   Running cluster(5, 2);
   cluster.program.step = 1000s;

@@ -21,6 +21,7 @@ struct NodeOptions {
   bool quiet = false;
   TestStores test_stores;
   bool has_run_without_archive = false;  ///< In the store.
+  bool has_run_with_archive = false;
   /// That a run in the store was started under. The vote file may be behind.
   Round highest_vote = 0;
 };

@@ -33,6 +33,10 @@ struct Settings {
   Time timeout = default_timeout(1);  ///< A member that is silent for this long is dead.
   Time patience{120'000};             ///< How long a member waits for a majority.
   RetryLimits limits;
+  /// The user's word that no absent member holds a saved run. A first start with a member down then
+  /// waits four timeouts, and not all of `patience`. It is off since empty disks cannot check it.
+  /// Give it to a new run on many machines. See journal/starts-with-absent-members.md.
+  bool is_new_run = false;
 
   [[nodiscard]] int size() const { return static_cast<int>(members.size()); }
   [[nodiscard]] int majority() const { return size() / 2 + 1; }

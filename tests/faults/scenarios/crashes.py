@@ -258,6 +258,20 @@ def waiting_job_takes_a_newcomer(trial: Trial) -> None:
 
 
 @scenario()
+def new_run_lacks_a_member(trial: Trial) -> None:
+    """The wait is longer than the harness's patience."""
+    trial.prepare(Nodes, spares=1, options=["--new-run", "--wait=3600"])
+    trial.start(0, 2, 3, 4)
+    trial.running()
+    trial.start(1)
+    trial.wait_until(trial.job.in_touch, "the late member")
+    trial.kill(3)
+    trial.recovered()
+    trial.expect_machines(4)
+    trial.finish()
+
+
+@scenario()
 def kill_idle_spare(trial: Trial) -> None:
     trial.launch(Nodes, spares=1)
     trial.running()

@@ -63,6 +63,49 @@ TEST(Voting, EvenAfterAJobsEndWipedMembersDoNotOutvoteAnAbsentOne) {
   }
 }
 
+TEST(Voting, WipedMembersDoWithoutAnAbsentOneOnlyIfThisCommandsStopIsArchived) {
+  enum class Last { stopped, other_command, killed, later_job_killed };
+  for (const Last last :
+       {Last::stopped, Last::other_command, Last::killed, Last::later_job_killed}) {
+    Running cluster(12, 2, {.has_archive = true});
+    if (last != Last::killed) {
+      cluster.request_stop(0);
+      cluster.fail_rank(0, Trouble::stopped);
+      cluster.expect_exits(75, 20s);
+    }
+    if (last == Last::later_job_killed) {
+      // Member 9 sleeps through it, and so still knows only the stop.
+      for (MemberId member = 0; member < 12; ++member) {
+        if (member != 9) cluster.boot(member);
+      }
+      ASSERT_TRUE(cluster.run_until_step(30s));
+    }
+    for (MemberId member = 0; member < 12; ++member) cluster.crash(member);
+    cluster.begin_next_job(last != Last::other_command);
+    for (MemberId member = 0; member < 11; ++member)
+      cluster.boot(member, member < 7 ? Disk::empty : Disk::kept);
+    EXPECT_FALSE(cluster.run_until_step(cluster.settings.patience - 1s));
+    EXPECT_EQ(cluster.run_until_step(cluster.settings.patience), last == Last::stopped);
+  }
+}
+
+TEST(Voting, ANewRunWaitsOnlyFourTimeoutsForAnAbsentMember) {
+  Cluster cluster(8, 2, 1);
+  cluster.settings.is_new_run = true;
+  for (MemberId member = 1; member < 8; ++member) cluster.boot(member);
+  EXPECT_FALSE(cluster.run_until_step(4 * cluster.settings.timeout));
+  EXPECT_TRUE(cluster.run_until_step(2 * cluster.settings.timeout));
+}
+
+TEST(Voting, TheWordThatARunIsNewCountsForNothingOnceADiskKnowsAJob) {
+  Running cluster(5, 1);
+  cluster.settings.is_new_run = true;
+  for (MemberId member = 0; member < 5; ++member) cluster.crash(member);
+  for (MemberId member = 1; member < 5; ++member)
+    cluster.boot(member, member == 4 ? Disk::kept : Disk::empty);
+  EXPECT_FALSE(cluster.run_until_step(2 * cluster.settings.patience));
+}
+
 TEST(Voting, AFirstStartGetsPastACutLink) {
   Cluster cluster(3, 0, 1);
   cluster.cut = [](MemberId from, MemberId to) { return from + to == 3; };

@@ -391,6 +391,35 @@ class Schedule {
     cluster_.run_for(5s);
   }
 
+  /// A first start lacks some members. So does the next, after a stop and a wipe of many disks.
+  void absentees() {
+    cluster_.settings.patience = 10s;
+    cluster_.settings.is_new_run = cluster_.chance(0.5);
+    cluster_.program = {.has_archive = true};
+    cluster_.conditions = {.delay = 1ms + cluster_.draw(30ms), .sync = 1ms + cluster_.draw(100ms)};
+    const auto start_with_most = [&](MemberId keeper) {
+      std::set<MemberId> absent;
+      for (int count = cluster_.settings.most_absent_at_first(); count > 0; --count)
+        absent.insert(cluster_.draw(members_));
+      for (MemberId member = 0; member < members_; ++member) {
+        if (member == keeper) {
+          cluster_.boot(member);
+        } else if (!absent.contains(member)) {
+          cluster_.boot(member, cluster_.chance(0.7) ? Disk::empty : Disk::kept);
+        }
+      }
+      if (!cluster_.run_until_step(30s)) throw Violation("absent members held up a start");
+      cluster_.run_for(2s);
+    };
+    start_with_most(kNobody);
+    const MemberId asked = cluster_.last_view().active.list().front();
+    cluster_.request_stop(asked);
+    cluster_.fail_rank(asked, Trouble::stopped);
+    if (!cluster_.run_until_all_left(10s)) throw Violation("a stop did not end the job");
+    cluster_.begin_next_job(true);
+    start_with_most(asked);
+  }
+
   /// New machines take the places of more members than the job has. Those were killed, paused or
   /// cut off, and come back at any time, also all at once and among themselves.
   void newcomers() {
@@ -638,6 +667,7 @@ int main(int argc, char** argv) {
       if (seed % 12 == 1) sbx::launch::sim::Schedule(seed, count == 1).stale_roll_call();
       if (seed % 13 == 0 && is_due && seed % 12 != 0)
         sbx::launch::sim::Schedule(seed, count == 1).newcomers();
+      if (seed % 13 == 1 && is_due) sbx::launch::sim::Schedule(seed, count == 1).absentees();
       with_rivals += beyond_votes.had_rivals() ? 1 : 0;
     } catch (const sbx::launch::sim::Violation& violation) {
       fmt::print("violation with seed {}: {}\n", seed, violation.what());

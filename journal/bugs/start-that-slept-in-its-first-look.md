@@ -23,3 +23,7 @@ A pause within that last round trip can still end both jobs. The fence holds in 
 **A test that was wrong.** The extra messages moved the random numbers of the simulation, and seed 228 of `SlowDisk.RandomSchedulesKeepThePromises` then drew a new history. One disk of three was full from the first start, and
 never got a file. A second was wiped. The last start asked for `SBX_FORCE_START`, which the test allowed only after two losses of data. No start could tell those disks from two wiped ones that had handed the run on, so the refusal is needed.
 The test now counts a disk that was full before its first file, and still has none. It still demands that the refusal changes nothing, and that the forced start then finishes.
+
+**The scenario fails again, for another reason.** The first guess was that a start forgets a pause between two of its looks. A change that kept the owners from the first look did not mend it, and was dropped.
+The first manifest is now read before any run exists: `find_stored_problem` reads it on machines whose `--out` has no claim. The trap held just those three of four. A job that is paused there has not looked at the stores as a start, so it counts as the later job.
+With one `--out` for all machines that read is skipped, and the scenario passed, also with 0.6. To mend it, the owner that this search saw must reach the claim.

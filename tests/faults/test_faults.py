@@ -24,6 +24,7 @@ def problem(tmp_path_factory: pytest.TempPathFactory) -> Problem:
     "two_disks_wiped_while_adopting/1",
     "damaged/piece/swapped/all",
     "replaced_job_wakes/snapshot",
+    "wiped_members_resume_without_a_spare",
     "cut_off/0/mute",
     "one_disk/full/0",
     "stop_signal/run/sigterm",

@@ -82,7 +82,7 @@ void count_failure(const Settings& settings, const Knowledge& known, const Repor
       // Both machines may be sick. If they are few, the ranks of both are tried on two others.
       MemberSet both = last.moved;
       both.insert(report.where);
-      if (both.size() == 2 && are_few(both, last)) {
+      if (both.size() == 2 && are_few(both, last) && settings.limits.failures > 3) {
         next.moved = both;
         next.strikes += 2;
         return;

@@ -37,6 +37,23 @@ def stop_signal(trial: Trial, kind: type[Job], name: str) -> None:
     trial.expect_restored(stopped_at)
 
 
+@scenario()
+def wiped_members_resume_without_a_spare(trial: Trial) -> None:
+    """After the stop, most disks are wiped and the spare does not come up."""
+    trial.launch(Nodes, spares=1, options=["--wait=20"], archive=str(trial.site.archive))
+    trial.running()
+    trial.wait_until(trial.job.in_touch, "the spare")
+    trial.job.running[2].send_signal(signal.SIGTERM)
+    time.sleep(1)
+    trial.finish(RUN_AGAIN)
+    stopped_at = trial.saved()[-1]
+    trial.kill_all()
+    trial.wipe(0, 1, 2)
+    trial.start(0, 1, 2, 3)
+    trial.finish(0)
+    trial.expect_restored(stopped_at)
+
+
 @scenario(whom=["one_rank", "every_process"])
 def terminate(trial: Trial, whom: str) -> None:
     """A scheduler signals all that a job has started."""

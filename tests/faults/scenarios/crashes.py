@@ -272,6 +272,18 @@ def new_run_lacks_a_member(trial: Trial) -> None:
 
 
 @scenario()
+def two_machines_cannot_run_the_first_rank(trial: Trial) -> None:
+    """They are in opposite seats, so the rank is moved from one to the other."""
+    job = trial.prepare(Nodes, 4, spares=1)
+    for machine in 0, 2:
+        job.wrappers[machine] = ["sh", "-c", '[ "$PMIX_RANK" != 0 ] || exit 3; exec "$@"', "sh"]
+    job.start()
+    trial.running()
+    trial.expect("rank 0 on machine2 exited" in trial.logs(), "the rank met only one of them")
+    trial.finish()
+
+
+@scenario()
 def kill_idle_spare(trial: Trial) -> None:
     trial.launch(Nodes, spares=1)
     trial.running()

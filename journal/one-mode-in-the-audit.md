@@ -1,0 +1,45 @@
+# The audit of the traces, where one mode has all the error
+
+**This is open.** A hostile search found 7 misses in 5,548 runs, and the aim was under one in a thousand.
+
+## The problem
+
+The audit holds a trace against one other draw of the noise. If one mode has all the error, each draw is little more than one Gaussian number, and the audit's can be near 0 where the run's is not.
+A NumPy model of the rule had its bound too low in about a tenth of the worst-placed draws. No real run had shown that.
+
+## The search
+
+`tests/accuracy/one_mode_search.py` runs the real library on two ranks, on sheets of 320 to 1,280 masses, for 80 to 600 steps. Each sheet has a free body, a weakly tethered one, a light resonant node or a light patch.
+A first run shows the noise. The only receiver then goes where that errs most, and its signal is scaled to put the error at 1.05 to 2 limits. Where a sheet's own waves are too loud for that, the run is not *aimed*.
+
+```
+mpirun -n 1 env SBX_MACHINE=a python3 -m tests.accuracy.one_mode_search 0 100 : \
+       -n 1 env SBX_MACHINE=b python3 -m tests.accuracy.one_mode_search 0 100
+```
+
+| Build | Seeds | Runs | Aimed | One pass | Two | Exact | Ended well, over the limit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.6 | 0 to 3599 | 3,600 | 2,315 | 391 | 3,187 | 22 | 5 |
+| 15678d87 | From 3600, 4400 and 5200, until time ran out | 1,948 | 1,230 | 182 | 1,754 | 12 | 2 |
+
+That is 1.3 in a thousand, or 2.0 of the aimed runs. A user's run is not aimed, so these are no rates for real work. None of the 2,003 others missed.
+
+| Seed | Part | Error over the limit | With a margin of 256 for drift |
+| --- | --- | --- | --- |
+| 1180 | Free | 1.47 | 0.18 |
+| 1196 | Free | 1.07 | 0.06 |
+| 1473 | Tethered | 1.22 | 0.10 |
+| 2057 | Tethered | 1.23 | 0.04 |
+| 2308 | Free | 1.19 | 0.02 |
+| 4657 | Tethered | 1.49 | 1.49 |
+| 4828 | Free | 1.04, in a second pass | 0.06 |
+
+In the four whose errors I looked at, the body drifts one way for nearly the whole run. No resonant node or light patch missed. Long runs, several receivers, restarts and the verdict's own draw were not searched.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| `kLuck` from 4 to 16 where receivers are alike | My first guess. It caught one of the three misses that I tried, since the bound on a drift is mostly `kSlowLuck`'s |
+| `kSlowLuck` from 64 to 256 | It catches six of the seven. But of 37 sound runs that had needed one pass, 11 took two. `test_traces` and `test_acoustic` pass. It was chosen after three of these misses, and has met no fresh seeds and no workload, so it is not in |
+| A second draw, where a passing bound is mostly drift | Not built. A margin four times as wide only halves the tail of one Gaussian number, where a second draw squares it. Other runs would pay nothing. It needs a new format of the stored audit |

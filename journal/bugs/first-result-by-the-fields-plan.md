@@ -13,9 +13,21 @@ Script: `first_result_by_the_fields_plan`. The model that mended [the other kept
 | Make a use real if its bits are new | Ranks would have to agree inside `start`, which must not wait |
 | Refuse a step that ignores an exchange's result | A sound step does so when it gathers a value to print |
 
-**Fix.** When a step adds a use of a plan, each older use of that plan delivers loud noise once, in a local step. If the result has the same bits, the step has ignored that use, and is refused.
-That is the second option above, narrowed to the one step in which a copy can have been taken. It costs a local step for each older use. A sound step is still refused if it ignores such a result just then.
+**Fix.** When a step adds a use of a plan, each older use of that plan is asked two things, in local steps. The step is refused if both hold for one use.
 
-**Test.** `test_a_copy_kept_from_an_older_use_of_its_plan_is_refused`.
+1. Does it send the same values from a faint probe and a loud one, and not only zeros? Only such a result is worth keeping. One that depends on the state would hold a probe's values even after a real exchange.
+2. Does the step ignore what it delivers? It gets loud noise, and then NaN, which passes through a wavelet that begins at 0. NaN comes only when the other choice is a refusal, since an iteration may never end on it.
+
+That costs two local steps, in the one step that adds the use. Older uses with fixed values cost one more, and at most two each.
+
+| Earlier try | Why it went |
+| --- | --- |
+| The second question alone | It refused sound steps that send a field ahead and discard it, in `pricing_test`, `long_checks_test` and `stability_search_test` |
+| The same, unless the step's result is a typical step's | A step with a source is never typical, so `stability_search_test` still failed. A keeper whose wavelet begins at 0 looks typical |
+| Deliver a mark at the first call, to a use whose bytes are new (not built) | A keeper and a discarder both repeat their result, so the mark would have to be NaN. Sound steps would get it too |
+
+**What is left.** A step that sends fixed values ahead and truly discards them is refused too. It differs from a keeper only in what later steps do.
+
+**Tests.** `test_a_copy_kept_from_an_older_use_of_its_plan_is_refused`, and the three after it.
 
 A plan of its own for the pattern avoids the refusal. So does an exchange before `solve`.

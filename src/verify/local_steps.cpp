@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "base/checksum.hpp"
 #include "record/nodes.hpp"
@@ -63,35 +64,65 @@ exchange::Echo LocalSteps::call(std::int64_t n, const Step& load, double amplitu
     const auto doubted = exchanger.uses_before_new_ones();
     if (compare) compare(echo, once());
     exchanger.admit_new_uses();
-    require_results_used(n, load, amplitude, doubted);
+    require_results_used(n, worth_keeping(n, doubted));
   }
   return echo;
 }
 
+// A copy of zeros is right, and one of the state's values is of no use to a later step.
+std::vector<exchange::Use> LocalSteps::worth_keeping(std::int64_t n,
+                                                     std::vector<exchange::Use> uses) const {
+  if (uses.empty()) return uses;
+  const auto cargo_of = [&](double amplitude) {
+    exchange::Cargo cargo;
+    load_probe(amplitude);
+    locally(faint(), [&] {
+      trial_->exchanger().note_cargo(cargo);
+      trial_->step(n);
+    });
+    return cargo;
+  };
+  const auto sent = [](exchange::Cargo& cargo, exchange::Use use) {
+    const auto& starts = cargo[use.plan];
+    return use.index < starts.size() ? starts[use.index] : exchange::SentValues{};
+  };
+  exchange::Cargo of_faint = cargo_of(faint());
+  exchange::Cargo of_loud = cargo_of(loud());
+  const comm::Communicator& comm = *trial_->subject().comm;
+  std::erase_if(uses, [&](exchange::Use use) {
+    const exchange::SentValues one = sent(of_faint, use);
+    const exchange::SentValues other = sent(of_loud, use);
+    return comm.any(one.sum != other.sum || one.squares != other.squares) ||
+           comm.all(one.sum == 0 && one.squares == 0);
+  });
+  return uses;
+}
+
 // A step that has kept a copy no longer reads what that use delivers.
-void LocalSteps::require_results_used(std::int64_t n, const Step& load, double amplitude,
-                                      std::span<const exchange::Use> uses) const {
+void LocalSteps::require_results_used(std::int64_t n, std::span<const exchange::Use> uses) const {
   if (uses.empty()) return;
-  const auto result = [&](std::int64_t step, std::optional<exchange::Use> spoiled) {
-    load();
-    const exchange::Echo echo = locally(amplitude, [&] {
-      if (spoiled) trial_->exchanger().spoil(*spoiled, loud());
-      trial_->step(step);
+  const auto result = [&](std::optional<exchange::Use> spoiled, double size) {
+    load_probe(faint());
+    const exchange::Echo echo = locally(faint(), [&] {
+      if (spoiled) trial_->exchanger().spoil(*spoiled, size);
+      trial_->step(n);
     });
     return std::pair(trial_->state().digest(), echo.exchanges);
   };
-  const auto plain = result(n, {});
-  // An exchange that only serves a diagnostic leaves the step like any other.
-  const std::int64_t typical = std::min(identity_->typical_step, trial_->subject().last_step - 1);
-  if (typical != n && trial_->subject().comm->all(result(typical, {}).first == plain.first)) return;
+  const auto plain = result({}, 0);
   for (const exchange::Use use : uses) {
-    if (trial_->subject().comm->any(result(n, use) != plain)) continue;
+    const auto shows = [&](double size) {
+      return trial_->subject().comm->any(result(use, size) != plain);
+    };
+    // Only NaN gets through a wavelet that begins at 0. It comes last, since it may hang a solver.
+    if (shows(loud()) || shows(std::numeric_limits<double>::quiet_NaN())) continue;
     remove_log();
     throw Error(Exit::bad_input,
-                fmt::format("step {} uses a plan more often than the steps before, and ignores "
-                            "what one of those exchanges delivers. If it keeps the first result, "
-                            "that was of test values. Make that exchange before the loop "
-                            "or in after_step, or give it a plan of its own",
+                fmt::format("step {} uses a plan more often than the steps before. One of those "
+                            "exchanges sends fixed values, and the step ignores what it delivers. "
+                            "If it keeps the first result, that was of test values. Make that "
+                            "exchange before the loop or in after_step, or give it a plan of its "
+                            "own",
                             n));
   }
 }

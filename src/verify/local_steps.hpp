@@ -75,8 +75,10 @@ class LocalSteps {
 
  private:
   [[nodiscard]] bool in_float() const { return trial_->subject().precision > 1e-10; }
-  void require_results_used(std::int64_t n, const Step& load, double amplitude,
-                            std::span<const exchange::Use> uses) const;
+  /// Collective. Those in which step `n` sends the same values from any state.
+  [[nodiscard]] std::vector<exchange::Use> worth_keeping(std::int64_t n,
+                                                         std::vector<exchange::Use> uses) const;
+  void require_results_used(std::int64_t n, std::span<const exchange::Use> uses) const;
   void add_to(Projection& projection, std::size_t array, double amplitude) const;
 
   Trial* trial_;

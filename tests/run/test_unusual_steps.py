@@ -111,6 +111,25 @@ def test_a_copy_kept_from_an_older_use_of_its_plan_is_refused(tmp_path: Path, un
     assert "a plan of its own" in start(program, tmp_path, "ahead", "shared", code=64).stderr
 
 
+@pytest.mark.parametrize("change", [("np.sin(n)", "np.sin(n - 200)"),
+                                    ("(pattern,", "(comm.rank * pattern,")])
+def test_so_is_one_that_is_silent_at_first_or_on_a_rank(tmp_path: Path,
+                                                        change: tuple[str, str]) -> None:
+    program = PRELUDE + KEPT.replace(*change)
+    assert "a plan of its own" in start(program, tmp_path, "ahead", "shared", code=64).stderr
+
+
+def test_a_step_may_read_each_result_of_an_older_use(tmp_path: Path) -> None:
+    program = PRELUDE + KEPT.replace("np.sin(n) * kept[0]", "np.sin(n - 200) * kept[-1]")
+    start(program, tmp_path, "ahead", "shared")
+
+
+@pytest.mark.parametrize("factor", ["1e-9", "comm.rank"])
+def test_a_step_may_discard_its_state_sent_by_an_older_use(tmp_path: Path, factor: str) -> None:
+    arrays = f"{factor} * u.reshape(lines.shape), unread := 0 * u"
+    start(PRELUDE + KEPT.replace("pattern, kept[-1]", arrays), tmp_path, "ahead", "shared")
+
+
 def test_an_iteration_on_the_true_residual_ends_in_rough_steps(tmp_path: Path) -> None:
     start(PRELUDE + IMPLICIT, tmp_path)
 

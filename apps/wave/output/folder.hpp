@@ -36,6 +36,8 @@ class OutputFolder {
   void mark_finished() const;
   /// A name that no other start has.
   [[nodiscard]] const std::string& start() const { return start_; }
+  /// Whether this machine's `folder` is the one in which that `start` writes.
+  static bool is_in_use_by(const std::filesystem::path& folder, const std::string& start);
   /// Whether a later start has fenced this one.
   [[nodiscard]] bool taken_over() const;
 

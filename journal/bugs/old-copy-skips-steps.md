@@ -60,3 +60,20 @@ A copy that has lost its times is refused if a file has one of the earlier ones.
 A file that was copied in a state which no save saw still passes. To refuse every file that differs would refuse a `cp -r` of any job that was killed, or that writes its result after its last save.
 Each save reads up to 16 MiB of new or grown files, and 256 MiB of overwritten ones. The time was not measured.
 A model that tested this (archives) wrote that sound job, `copy_refused_for_a_status_file`. [The original now vouches for it](copy-refused-for-a-status-file.md).
+
+## Since 0.7
+
+**An empty folder.** A purge took the folder, and the same command ended with 0 and two of six files. The manifest now says whether the folder had any file at a save, and an empty folder is then refused like an old copy.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse every empty folder of a run with a body | It refuses a body that only sums, and it ended a launcher's restart |
+| Start over | A chain of new folders would never end |
+| **Refuse if the steps are known to have left files** | Chosen. A chain that needs none of them sets `SBX_ACCEPT_GAP=1` |
+
+A shared folder that is emptied looks like rank 0's own on a new machine, which is let through. So the manifest also says whether the folder was shared.
+A log in the folder counts as a file. A launcher's restart from its own job's checkpoint is still exempt.
+
+**A copy without its times** must now have the bytes of the last save, unless its original vouches for it. Before, only the bytes of an earlier save were refused. A file too large for a save to read stays unchecked.
+
+**Tests.** `tests/checkpoint/test_chains_of_folders.py`.

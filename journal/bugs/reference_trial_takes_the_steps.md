@@ -13,3 +13,10 @@ earlier pass with more real steps. A trial on an unfinished run also [ends the p
 Ordering all checkpoints by their real steps would undo every second pass at its first restart.
 
 **Left.** The archive keeps the trial's checkpoint, and the run's drains are reported as failed, until its steps pass that number.
+
+## The same rule passed over a chain's own second pass
+
+With a new folder for each job, no folder vouches for the pass. A job that met the machines of the first pass went back to it, and took about 2,000 archived steps again in a run of 3,000.
+Folders' names no longer count. A pass yields only if it was begun for another request, and the earlier checkpoint was made for just what this start asks.
+
+**Test.** `test_a_second_pass_is_not_passed_over_for_the_first`.

@@ -153,7 +153,7 @@ bool has_output_files(const Store& out) {
   return find_file(out.files(), out.root().parent_path(), {}, [](auto&&...) { return true; });
 }
 
-void list_output_files(const Store& out, const SetId& save, std::uint64_t nonce) {
+bool list_output_files(const Store& out, const SetId& save, std::uint64_t nonce) {
   const Path top = out.root().parent_path();
   Reached note{save};
   find_file(out.files(), top, {}, [&](const Path& file, const FileSystem::Status& status) {
@@ -162,8 +162,10 @@ void list_output_files(const Store& out, const SetId& save, std::uint64_t nonce)
       note.files.push_back({file, status.size, status.modified_ns});
     return false;
   });
-  if (!note.files.empty()) add_versions(out, note);
+  const bool has_files = !note.files.empty();
+  if (has_files) add_versions(out, note);
   put_stamped(out, std::move(note), nonce);
+  return has_files;
 }
 
 std::string stale_output_file(const Store& out) {
@@ -182,15 +184,14 @@ std::string stale_output_file(const Store& out) {
     if (found->size < listed.size && !is_rewritten && !is_as_in_original(out, *note, listed))
       return listed.name;
   }
-  // In a copy that has lost the times, only its bytes can show that a file is an earlier one.
+  // In a copy that has lost the times, only its bytes can show that a file is that of the save.
   for (std::size_t i = 0; shift_ns >= kMostRoundedUp_ns && i < note->versions.size(); ++i) {
     const Versions& versions = note->versions[i];
-    if (versions.size() < 2) continue;
+    if (versions.empty()) continue;
     const Path file = out.root().parent_path() / note->files[i].name;
     const auto size = out.files().status_of(file).value_or(FileSystem::Status{}).size;
-    for (const std::uint64_t found : version_of(out.files(), file, size)) {
-      if (std::count(versions.begin() + 1, versions.end(), found) > 0 &&
-          !is_as_in_original(out, *note, note->files[i]))
+    for (const auto found : version_of(out.files(), file, std::min(size, note->files[i].size))) {
+      if (found != versions.front() && !is_as_in_original(out, *note, note->files[i]))
         return note->files[i].name;
     }
   }

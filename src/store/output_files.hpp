@@ -10,8 +10,8 @@ namespace sbx::checkpoint {
 /// Whether the folder has a file, at any depth, that is in no store.
 bool has_output_files(const Store& out);
 
-/// Writes the record `Reached`.
-void list_output_files(const Store& out, const SetId& save, std::uint64_t nonce);
+/// Writes the record `Reached`. Returns whether that lists a file.
+bool list_output_files(const Store& out, const SetId& save, std::uint64_t nonce);
 
 /// A listed file that the folder lacks, or has as it was earlier. Always empty in the folder where
 /// the list was made, whose files its user may have removed since.

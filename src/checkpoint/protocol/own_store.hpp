@@ -31,13 +31,19 @@ Task<StoresFound> find_own_stores(Cluster& cluster);
 /// unless it does not need a mark. It also refuses a folder that its run has left behind.
 Task<> require_marked_run(Cluster& cluster, const StoresFound& seen);
 
-/// After the claim: lets the other machines' own folders stand for the marks in rank 0's.
-Task<> note_run_in_folders(const Cluster& cluster);
+/// The archive's furthest checkpoint, if this start could go on from it.
+Task<std::optional<Manifest>> furthest_in_archive(const Cluster& cluster, const StoresFound& seen);
+/// Whether that one has the steps of a checkpoint that the machines hold, or more.
+bool stands_for(const Settings& settings, const Manifest& archived, const SetId& held);
+
+/// After the claim: lets the other machines' own folders stand for the marks in rank 0's, and
+/// learns whether they have any.
+Task<> note_run_in_folders(Cluster& cluster);
 
 /// Notes in the output folder that its bodies have come as far as `save`. That save's manifest must
 /// wait for this, so that a folder which is behind a checkpoint was not there for its steps.
-/// `noted` is this start's last save that the folder has taken.
-Task<> note_reached(const Cluster& cluster, SetId save, std::optional<SetId>& noted);
+/// `noted` is this start's last save that the folder has taken. Returns what the folder has.
+Task<OwnFiles> note_reached(const Cluster& cluster, SetId save, std::optional<SetId>& noted);
 
 /// Refuses a folder that may lack files of the steps before `newest`, as an old backup does.
 /// See journal/bugs/old-copy-skips-steps.md.

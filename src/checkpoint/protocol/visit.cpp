@@ -32,6 +32,34 @@ Task<std::vector<SetId>> Visit::seek() const {
   co_return best_first(checkpoints);
 }
 
+Task<> Visit::look_in_archive() {
+  const Settings& settings = cluster_->settings();
+  if (!settings.has_archive) co_return;
+  const request::Inspect inspect{Place::archive};
+  auto round = cluster_->calls().ask_all(std::vector(1, 0), inspect, cluster_->deadline_s());
+  auto replies = co_await round;
+  throw_if_final(replies);
+  if (replies.front().error) co_return;
+  StoresFound found;
+  found.archive = std::move(replies.front().value);
+  archived_ = co_await furthest_in_archive(*cluster_, found);
+}
+
+bool Visit::is_archived(const SetId& id) const {
+  return archived_ && stands_for(cluster_->settings(), *archived_, id);
+}
+
+bool Visit::is_left_to_archive(const SetId& id, const Lookup& files) const {
+  if (!is_archived(id)) return false;
+  if (!manifest_ || !files.has_all(manifest_->state())) return true;
+  // A result outlives a pass that was begun since, for another request.
+  const Settings& settings = cluster_->settings();
+  const Stage archived = settings.stage_of(archived_.value());
+  const bool may_be_wanted = settings.stage_of(*manifest_).outlives(archived) &&
+                             archived.request != settings.asking.request;
+  return archived.step > id.step && !may_be_wanted;
+}
+
 Task<> Visit::catch_up() {
   if (catch_ups_++ >= kMostCatchUps) co_return;
   stores_ = co_await inspect_stores(*cluster_, false);
@@ -46,6 +74,7 @@ Task<> Visit::next() {
     const std::vector<SetId> found = co_await seek();
     untried_.assign(found.begin(), found.end());
     known_.insert(found.begin(), found.end());
+    if (!found.empty()) co_await look_in_archive();
   }
   if (is_readable()) std::erase_if(untried_, [this](auto& id) { return is_of_present_run(id); });
   if (std::exchange(is_unreadable_, false)) co_await catch_up();
@@ -59,6 +88,10 @@ Task<> Visit::next() {
     stores_ = co_await inspect_stores(*cluster_, false);
     Lookup files(*cluster_, stores_);
     manifest_ = co_await files.fetch(id);
+    if (is_left_to_archive(id, files)) {
+      manifest_.reset();
+      continue;
+    }
     has_more_ = damaged_runs_.contains(entry.run);
     if (manifest_ && !has_more_) has_more_ = co_await has_result(*cluster_, stores_, *manifest_);
     if (manifest_) co_return;
@@ -127,7 +160,7 @@ Task<> Visit::read() {
   is_unreadable_ = true;
   damaged_runs_.insert(run_.value());
   cluster_->note_holders(manifest_.value().machines);
-  if (cluster_->absent().empty() || std::exchange(has_waited_, true)) co_return;
+  if (cluster_->absent().empty() || is_archived(*id) || std::exchange(has_waited_, true)) co_return;
   const Settings& settings = cluster_->settings();
   co_await cluster_->await_absent(std::max(settings.holder_wait_s, settings.last_wait_s),
                                   "another folder's checkpoint");

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "checkpoint/protocol/fence.hpp"
+#include "checkpoint/protocol/lookup.hpp"
 
 namespace sbx::checkpoint {
 
@@ -37,6 +38,11 @@ class Visit {
 
  private:
   Task<std::vector<SetId>> seek() const;
+  /// Sets `archived_`.
+  Task<> look_in_archive();
+  bool is_archived(const SetId& id) const;
+  /// Whether the run has gone on elsewhere, so that the start finds it as on new machines.
+  bool is_left_to_archive(const SetId& id, const Lookup& files) const;
   /// A job that runs there replaces its checkpoints. Any new ones are tried next.
   Task<> catch_up();
   Task<bool> can_read_all(bool with_state) const;
@@ -46,6 +52,7 @@ class Visit {
   bool has_sought_ = false;
   std::deque<SetId> untried_;
   std::set<SetId> known_;
+  std::optional<Manifest> archived_;  ///< See `furthest_in_archive`.
   int catch_ups_ = 0;
   std::optional<std::uint64_t> run_;
   std::optional<Manifest> manifest_;

@@ -137,11 +137,19 @@ struct Summary {
   static auto fields(auto& s) { return std::tie(s.ledger, s.energy, s.items); }
 };
 
+/// Whether an output folder had files of the program's at a save, which no store can write again.
+enum class OwnFiles : std::uint8_t {
+  none_known,
+  on_first_machine,  ///< No other machine of the job saw that folder.
+  in_shared_folder,
+  last = in_shared_folder,
+};
+
 /// A checkpoint. It exists only once every piece that it lists is durable.
 struct Manifest {
   static constexpr std::string_view kMagic = "SBXMANIF";
   static constexpr std::string_view kWhat = "manifest";
-  static constexpr std::uint32_t kLatest = 7;
+  static constexpr std::uint32_t kLatest = 8;
 
   std::string fingerprint;
   std::optional<SetId> parent;
@@ -154,9 +162,10 @@ struct Manifest {
   std::optional<SetId> own_id;
   std::vector<SetId> missing;    ///< Parts that could not be read when it was saved.
   std::vector<SetId> discarded;  ///< Parts that were erased after the run's end. Sorted.
-  std::vector<std::string> former_machines;  ///< Which may still hold parts.
-  bool is_from_other_machines = false;       ///< Not stored: they now share the ranks otherwise.
-  std::uint64_t alias = 0;                   ///< Of a branch of a run in turn. From format 5 on.
+  std::vector<std::string> former_machines;   ///< Which may still hold parts.
+  bool is_from_other_machines = false;        ///< Not stored: they now share the ranks otherwise.
+  std::uint64_t alias = 0;                    ///< Of a branch of a run in turn. From format 5 on.
+  OwnFiles own_files = OwnFiles::none_known;  ///< At this or an earlier save. From format 8 on.
 
   struct Part {
     SetId set;

@@ -1,0 +1,90 @@
+"""Each job of a chain has a new or an emptied folder, and whatever machines it gets."""
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.checkpoint.folders import files, start
+from tests.support.mpirun import needs_open_mpi, run
+
+pytestmark = needs_open_mpi
+# Takes the folder, the machines, the last step, the step in which it is stopped, and the
+# compression. A rounded checkpoint makes a pass lossy. Rank 0 writes a file in each step if
+# there is a sixth word.
+JOB = """
+    host = words[1][comm.rank]
+    os.environ.update(SBX_MACHINE=host, SBX_STORE=f"stores/{host}")
+    u = np.zeros((36 // comm.size, 32, 32))
+    where = (36, 32, 32), ((len(u) * comm.rank, 0, 0), u.shape)
+    shape = np.random.default_rng(0).normal(size=u.shape)
+    def after_step(n):
+        if words[5:] and comm.rank == 0:
+            Path(words[0], f"frame{n}").touch()
+        if n == int(words[3]):
+            os.kill(os.getpid(), signal.SIGUSR1)
+    with sbx.exit_on_error(), open_run(words[0], 200, checkpoint_archive="archive",
+                                       compress=words[4], checkpoint_fingerprint="shot") as run:
+        run.protect_field("u", u, *where, norm="energy", weights=np.ones(1))
+        run.solve(**count(u) | dict(advance=lambda a: np.add(u, a[0] * shape, out=u)),
+                  after_step=after_step, last_step=int(words[2]))"""
+
+
+def job(root: Path, folder: str, hosts: str, *words: object, code: int = 0) -> str:
+    return start(JOB, root, folder, hosts, *words, code=code, machines=len(hosts)).stderr
+
+
+def saved_step(said: str) -> int:
+    return int(said.split("with step ")[1].split()[0])
+
+
+@pytest.mark.parametrize("second_hosts", ["cde", "def"])
+def test_earlier_machines_go_on_from_the_archive(tmp_path: Path, second_hosts: str) -> None:
+    job(tmp_path, "one", "abc", 200, 10, "lossless", code=75)
+    saved = saved_step(job(tmp_path, "two", second_hosts, 200, 60, "lossless", code=75))
+    said = job(tmp_path, "three", "abc", 200, 0, "lossless")
+    assert f"checkpoint of step {saved}" in said and "a store of its own" not in said
+
+
+def test_so_do_they_if_each_job_extends_the_run(tmp_path: Path) -> None:
+    job(tmp_path, "one", "ab", 20, 0, "lossless")
+    job(tmp_path, "two", "cd", 40, 0, "lossless")
+    assert "checkpoint of step 40" in job(tmp_path, "three", "ab", 60, 0, "lossless")
+
+
+@pytest.mark.parametrize("folder, last_step", [("new", 200), ("out", 200), ("out", 180)])
+def test_a_second_pass_is_not_passed_over_for_the_first(tmp_path: Path, folder: str,
+                                                        last_step: int) -> None:
+    job(tmp_path, "out", "ab", 200, 100, "always", code=75)
+    said = job(tmp_path, "out", "cd", 200, 30, "off", code=75)
+    assert "starts over" in said
+    shutil.rmtree(tmp_path / "out")
+    again = job(tmp_path, folder, "ab", last_step, 0, "off")
+    assert f"checkpoint of step {saved_step(said)}" in again and "starts over" not in again
+
+
+@pytest.mark.parametrize("folder, hosts", [("out", "ab"), ("out", "cd"), ("new", "ab"),
+                                           ("new", "bc")])
+def test_an_empty_folder_is_refused_if_the_steps_wrote_files(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, folder: str, hosts: str) -> None:
+    saved = saved_step(job(tmp_path, "out", "ab", 200, 10, "lossless", "writes", code=75))
+    shutil.rmtree(tmp_path / "out")
+    before = files(tmp_path / "archive")
+    assert "SBX_ACCEPT_GAP" in job(tmp_path, folder, hosts, 60, 0, "lossless", "writes", code=64)
+    assert files(tmp_path / "archive") == before
+    monkeypatch.setenv("SBX_ACCEPT_GAP", "1")
+    assert f"checkpoint of step {saved}" in job(tmp_path, folder, hosts, 60, 0, "lossless")
+
+
+def test_a_copy_without_times_must_have_the_bytes_of_the_last_save(tmp_path: Path) -> None:
+    program = """
+    def write(n):
+        comm.rank or Path(words[0], "status").write_text(f"{n:3}")
+    with sbx.exit_on_error(), open_run(words[0], compress="lossless") as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u), after_step=write, last_step=int(words[1]))"""
+    start(program, tmp_path, "out", 20)
+    for copy in "torn", "whole":
+        run(["cp", "-r", tmp_path / "out", tmp_path / copy])
+    (tmp_path / "torn/status").write_text("  7")  # No save has seen that.
+    assert "lacks status" in start(program, tmp_path, "torn", 30, code=64).stderr
+    assert "of step 20" in start(program, tmp_path, "whole", 30).stderr

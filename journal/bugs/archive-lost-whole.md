@@ -12,3 +12,10 @@ A run whose folder and archive are both gone [still counts as given up](purge-ga
 **Test.** `test_an_archive_that_is_lost_whole_is_made_again_unless_it_was_moved`. `test_what_the_user_has_removed_stays_away_and_fails_no_stop` demanded the bug, and now removes the finished shot's folder too.
 
 **Cost.** An archive that was moved away without that file comes back, and takes its room again.
+
+## With its folder
+
+A shared disk that is put back from a backup loses both at once, and so does a purge that takes empty folders. Since 0.7 the test for 75 and 0 archives such a run again, in `ARCHIVE/earlier/RUN`.
+To make it again in `ARCHIVE` itself would hand the old run to the next one that is given that name. The cost is room: what a user removes comes back until its stores are deleted.
+
+**Test.** `test_a_run_whose_folder_and_archive_are_gone_is_archived_again`.

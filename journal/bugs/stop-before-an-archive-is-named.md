@@ -17,9 +17,9 @@ A model that tested this (outages) found two faults. With no limit, a job with n
 
 **Cost.** A resumed job with no archive that is stopped while it reads its model takes up to 60 s longer to stop. So does any on several hosts under `sbx supervise`. A node reads its store's rosters as it starts.
 
-## Open
+## Silence gave 75
 
-Script: `stop_before_a_first_archive`. Take two programs that call nothing of sbx until the patience has run out, of which one then names an archive. Up to that time the launcher sees the same of both, so it must do the same.
+Take two programs that call nothing of sbx until the patience has run out, of which one then names an archive. Up to that time the launcher sees the same of both, so it must do the same.
 
 | It could | For the job with no archive |
 | --- | --- |
@@ -27,3 +27,9 @@ Script: `stop_before_a_first_archive`. Take two programs that call nothing of sb
 | Give 70 | A sound stop fails, against the promise that SIGTERM gives 75 (`test_a_job_that_opens_no_run_still_stops`) |
 
 So the program must speak first, by `assign_archives`, or the patience must cover its reading. `sbx-wave` does speak first for a survey, but not for a single run.
+
+## Mended in 0.7
+
+Silence now gives 70. A job speaks by opening a run or by `assign_archives`, which with two empty paths says only that there is none. Ranks on other hosts tell a supervisor of both facts: that their store has such a run, and that the job has spoken.
+
+A longer wait was no fix, since a batch system ends it. The cost is a needless 70 for a program with no archive that resumes, works for over a minute before its first run, and is stopped just then.

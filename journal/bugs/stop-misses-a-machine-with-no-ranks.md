@@ -34,3 +34,9 @@ As on machines with ranks, to remove the folder of an unarchived result no longe
 
 Script: `stop_misses_other_machines_shot`. Two jobs with no machine in common take a shot each, in folders side by side, with no `assign_archives`. Two tasks of a job array run the same commands and leave the same files, and there one's debt must not fail the other's stop. To count such notes was built, and failed for that reason (see the table). Only the user knows which disks will be wiped, and says so by `--members` or `assign_archives`.
 A team that is killed with its folder on its own disks leaves nothing that another machine can read. No fix was built for that.
+
+## Since 0.7
+
+A stop counts every ended, unarchived run that is noted beside its folders. A job array's neighbour leaves the same note as an earlier job of the same survey, so it may cost a needless 70, but only while an archive has failed.
+
+**Test.** `test_a_result_on_machines_with_no_ranks_counts`.

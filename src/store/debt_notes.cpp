@@ -102,6 +102,7 @@ class Debts {
     HeldRun run{folder / kOutStoreName, {folder}, {}, id};
     run.roster.start.incarnation = id.incarnation;
     (had_it ? run.roster.archived_in : run.roster.archive) = archive;
+    run.rescue = HeldRun::Rescue::wanted;
     return look_at_archive(*files_, run, Mending::nothing, {}).kind <=
            ArchiveState::Kind::withdrawn;
   }
@@ -169,8 +170,8 @@ std::vector<base::RunFinding> debts_of_absent(FileSystem& files, const std::set<
     const bool is_of_this_job = std::ranges::any_of(stores, [&](const Path& store) {
       return std::ranges::count(note->job_stores, store_key(store)) > 0;
     });
-    const bool counts = note->has_ended ? is_of_this_job || debts.is_of_survey(folder)
-                                        : is_of_this_job && !debts.absent_machine(*note).empty();
+    // A job array's neighbour leaves the same note as an earlier job of this survey.
+    const bool counts = note->has_ended || (is_of_this_job && !debts.absent_machine(*note).empty());
     if (counts && debts.test(folder, *note, note_of(folder)) && note->has_ended)
       remove_note(folder);
   }

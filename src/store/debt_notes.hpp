@@ -51,7 +51,7 @@ void list_runs_elsewhere(const Path& store, const std::vector<NotedRun>& runs);
 bool has_notes(FileSystem& files, const std::set<RunPlaces>& known, const std::set<Path>& stores);
 
 /// The noted runs that their archives lack, and that have a machine besides those `present`. A run
-/// counts if its job had one of these `stores`, or if it has ended and is of a `known` survey.
+/// counts if its job had one of these `stores`, or if it has ended beside a `known` folder.
 std::vector<base::RunFinding> debts_of_absent(FileSystem& files, const std::set<RunPlaces>& known,
                                               const std::set<Path>& stores,
                                               const std::set<std::string>& present);

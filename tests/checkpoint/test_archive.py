@@ -49,7 +49,8 @@ def test_an_archive_that_names_a_file_stops_only_a_fresh_start(tmp_path: Path) -
     started = solver.start(run_file, tmp_path / "out", [1], archive=str(run_file))
     assert "the archive cannot be read" in solver.refusal(started)
     solver.solve(run_file, tmp_path / "out", [1], steps=10)
-    solver.solve(run_file, tmp_path / "out", [1], steps=20, archive=str(run_file))
+    solver.wait(solver.start(run_file, tmp_path / "out", [1], steps=20, archive=str(run_file)), 70)
+    assert solver.summary(tmp_path / "out")["steps"] == 20
 
 
 @needs_open_mpi
@@ -59,7 +60,7 @@ def test_verify_goes_by_the_last_try_to_archive(tmp_path: Path) -> None:
     def fail_to_archive(steps: int, machines: int) -> None:
         archive.rename(tmp_path / "away")
         archive.touch()
-        start(COUNTER, tmp_path, "out", steps, -1, with_archive, machines=machines)
+        start(COUNTER, tmp_path, "out", steps, -1, with_archive, machines=machines, code=70)
         archive.unlink()
         shutil.move(tmp_path / "away", archive)
         assert "last copy to it failed" in sbx("verify", tmp_path / "stores", archive, code=1)

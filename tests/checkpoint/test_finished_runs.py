@@ -124,8 +124,8 @@ def test_a_stricter_run_in_a_new_folder_leaves_the_archive_alone(
     start(LOSSY, tmp_path, 1e-2, -1)
     before = files(tmp_path / "archive"), exported(tmp_path, "out").tobytes()
     monkeypatch.setenv("OUT", "reference")
-    for last in 21, -1:
-        assert "archive of its own" in start(LOSSY, tmp_path, 1e-9, last).stderr
+    for last, code in (21, 0), (-1, 70):
+        assert "archive of its own" in start(LOSSY, tmp_path, 1e-9, last, code=code).stderr
     assert (files(tmp_path / "archive"), exported(tmp_path, "out").tobytes()) == before
 
 
@@ -217,7 +217,8 @@ def test_a_copy_leaves_its_original_s_archive_alone(tmp_path: Path) -> None:
     shutil.copytree(tmp_path / "out", tmp_path / "copy")
     before = files(tmp_path / "archive")
     for steps in 30, 40:
-        assert "archive of its own" in start(COUNTER, tmp_path, "copy", steps, -1, archive).stderr
+        said = start(COUNTER, tmp_path, "copy", steps, -1, archive, code=70).stderr
+        assert "archive of its own" in said
     assert files(tmp_path / "archive") == before
     assert [np.max(exported(tmp_path, folder)) for folder in ("out", "copy")] == [20, 40]
 

@@ -167,10 +167,12 @@ def test_a_folder_that_its_run_has_left_behind_skips_no_steps_unasked(
     assert "gone on to step 20" in start(program, tmp_path, copy, 30, how, code=64).stderr
     assert files(tmp_path) == before
     if how == "copy":
-        start(program, tmp_path, shutil.copytree(out, tmp_path / "new"), 30, how)
+        start(program, tmp_path, shutil.copytree(out, tmp_path / "new"), 30, how, code=70)
         assert len(list(tmp_path.glob("new/frame*"))) == 30
     monkeypatch.setenv("SBX_ACCEPT_GAP", "1")
-    assert "of step 20" in start(program, tmp_path, copy, 30, how).stderr
+    # A copy with no fingerprint is not let into its original's archive.
+    code = 70 if how in ("copy", "during the run") else 0
+    assert "of step 20" in start(program, tmp_path, copy, 30, how, code=code).stderr
 
 
 # Takes the folder and the last step. Steps 10 and 20 are saved, and step 11 makes a backup.
@@ -213,7 +215,7 @@ def test_a_kill_between_a_save_and_its_mark_is_no_gap(tmp_path: Path) -> None:
 def test_a_folder_with_no_file_is_told_where_the_earlier_ones_are(tmp_path: Path) -> None:
     start(FRAMES, tmp_path, "out", 20)
     (tmp_path / "new/frames").mkdir(parents=True)
-    assert "up to step 20 are in the earlier folder" in start(FRAMES, tmp_path, "new", 30).stderr
+    assert f"(it was {tmp_path}/out)" in start(FRAMES, tmp_path, "new", 30, code=64).stderr
 
 
 def test_a_leader_with_its_own_folder_is_told_whose_files_it_lacks(tmp_path: Path) -> None:

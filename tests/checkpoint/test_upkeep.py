@@ -45,7 +45,7 @@ def test_an_archive_that_was_left_behind_fails_verify(tmp_path: Path,
     start(COUNTER, tmp_path, "out", 10, -1, ARCHIVE)
     (tmp_path / "full").touch()
     fill_disks(tmp_path, monkeypatch, [tmp_path / "full"], within="/archive/drafts/")
-    start(COUNTER, tmp_path, "out", 20, -1, ARCHIVE)
+    start(COUNTER, tmp_path, "out", 20, -1, ARCHIVE, code=70)
     assert "the archive is behind" in sbx("verify", tmp_path, code=1)
     sbx("verify", tmp_path / "stores")
     (tmp_path / "full").unlink()

@@ -36,7 +36,7 @@ def leave_unarchived(root: Path, machines: int = 2) -> None:
     (root / "archives").mkdir()
     (root / "archives/blocked").touch()
     start(COUNTER, root, "blocked", 20, -1, "checkpoint_archive=archives/blocked",
-          machines=machines)
+          machines=machines, code=70)
 
 
 def test_a_small_jobs_stop_archives_a_shot_that_it_skips(tmp_path: Path) -> None:
@@ -60,7 +60,8 @@ def test_a_stop_finds_a_skipped_shot_whose_stores_lie_in_its_folder(tmp_path: Pa
     start(no_store + COUNTER, tmp_path, "blocked", 10, -1)
     (tmp_path / "archives").mkdir()
     (tmp_path / "archives/blocked").touch()
-    start(no_store + COUNTER, tmp_path, "blocked", 20, -1, "checkpoint_archive=archives/blocked")
+    start(no_store + COUNTER, tmp_path, "blocked", 20, -1, "checkpoint_archive=archives/blocked",
+          code=70)
     start(no_store + SHOTS, tmp_path, "last", code=70)
     start(no_store + SHOTS, tmp_path, "mend", "last", code=75)
     assert exported(tmp_path, "archives/blocked", stores="archives/blocked").min() == 20
@@ -177,12 +178,13 @@ def test_the_next_job_gives_an_archive_back_what_a_purge_took(tmp_path: Path, pa
     assert exported(tmp_path, "archives/first", stores="archives/first").min() == 20
 
 
-def test_what_the_user_has_removed_stays_away_and_fails_no_stop(tmp_path: Path) -> None:
+def test_what_the_user_has_removed_is_set_aside_and_fails_no_stop(tmp_path: Path) -> None:
     start(SHOTS, tmp_path, "first", "dropped")
     for folder in "archives", "first", "dropped":
         shutil.rmtree(tmp_path / folder)
     start(SHOTS, tmp_path, "last", code=75)
-    assert os.listdir(tmp_path / "archives") == ["last"]
+    for shot in "first", "dropped":
+        assert os.listdir(tmp_path / "archives" / shot) == ["earlier"]
 
 
 def test_a_folder_that_was_moved_does_not_give_its_run_up(tmp_path: Path) -> None:
@@ -195,7 +197,7 @@ def test_a_result_whose_places_are_both_gone_is_not_given_up(tmp_path: Path) -> 
     start(COUNTER, tmp_path, "shot", 10, -1, "checkpoint_archive=shot/archive")
     (tmp_path / "shot/archive").rename(tmp_path / "away")
     (tmp_path / "shot/archive").touch()
-    start(COUNTER, tmp_path, "shot", 20, -1, "checkpoint_archive=shot/archive")
+    start(COUNTER, tmp_path, "shot", 20, -1, "checkpoint_archive=shot/archive", code=70)
     (tmp_path / "shot").rename(tmp_path / "moved")
     start(SHOTS, tmp_path, "last", code=70)
 
@@ -343,7 +345,7 @@ ELSEWHERE = """
 
 def test_a_stop_knows_of_a_result_on_machines_with_no_ranks(tmp_path: Path) -> None:
     leave_unarchived(tmp_path)
-    start(ELSEWHERE + SHOTS, tmp_path, "mend", "last", code=75)
+    start(ELSEWHERE + SHOTS, tmp_path, "mend", "last", code=70)
     survey = ELSEWHERE + '\n    sbx.assign_archives(comm, ".", "archives")' + SHOTS
     said = start(survey, tmp_path, "last", code=70).stderr
     assert "blocked is not archived" in said and "with no ranks, such as m0" in said
@@ -385,7 +387,7 @@ def test_and_of_a_teams_result_whose_folder_is_not_shared(tmp_path: Path, fault:
     start(team, tmp_path, "local/shot", 10, -1, machines=4)
     if fault == "blocked":
         (tmp_path / "archive").touch()
-    start(team, tmp_path, *words, machines=4)
+    start(team, tmp_path, *words, machines=4, code=70 * (fault == "blocked"))
     max(tmp_path.glob("archive" if fault == "blocked" else "archive/**/*.piece")).unlink()
     assert "shot is not archived" in start(SHOTS, tmp_path, "last", code=70).stderr
     start(team, tmp_path, *words, machines=4)
@@ -395,7 +397,7 @@ def test_and_of_a_teams_result_whose_folder_is_not_shared(tmp_path: Path, fault:
 def test_and_of_one_whose_folder_was_moved(tmp_path: Path) -> None:
     start(SECOND_TEAM, tmp_path, "shot", 10, -1, machines=4)
     (tmp_path / "archive").touch()
-    start(SECOND_TEAM, tmp_path, "shot", 20, -1, "checkpoint_archive=archive", machines=4)
+    start(SECOND_TEAM, tmp_path, "shot", 20, -1, "checkpoint_archive=archive", machines=4, code=70)
     (tmp_path / "shot").rename(tmp_path / "done")
     said = start(SHOTS, tmp_path, "last", code=70).stderr
     os.unlink(said.split("delete ")[1].split(")")[0])

@@ -57,7 +57,7 @@ def started(folder: Path, launcher: Sequence[str], words: str) -> Iterator[Job]:
 def leave_unarchived(folder: Path, launcher: Sequence[str]) -> None:
     """Team 1's result is then only on its machine, and its archive works again."""
     with started(folder, launcher, "joins archives spoils") as job:
-        assert job.end() == 0
+        assert job.end() == 70
     (folder / "shared1").unlink()
 
 

@@ -104,6 +104,6 @@ def test_a_stop_waits_for_the_run_of_another_thread(tmp_path: Path, slow: str, c
 def test_a_teams_second_pass_needs_the_other_teams_archived(tmp_path: Path) -> None:
     for first, code in ("spoils", 70), ("works", 75):
         (tmp_path / first).mkdir()
-        start(SECOND_PASS, tmp_path / first, first)
+        start(SECOND_PASS, tmp_path / first, first, code=70 * (first == "spoils"))
         said = start(SECOND_PASS, tmp_path / first, "again", code=code).stderr
         assert "must be taken again" in said and ("shot1 is not archived" in said) == (code == 70)

@@ -182,8 +182,9 @@ def test_a_stop_needs_the_run_that_a_slow_team_has_yet_to_open(tmp_path: Path, t
     command = [str(SBX), *"run --machines 2 --ranks 2 --store stores --stall-timeout".split()]
     program = ["--", str(PYTHON), "-c", TEAMS]
     environment = os.environ | {"PYTHONPATH": str(BUILD / "python")}
-    subprocess.run([*command, "180", *program, "first"], cwd=tmp_path, env=environment,
-                   timeout=PATIENCE_S, check=True)
+    first = subprocess.run([*command, "180", *program, "first"], cwd=tmp_path, env=environment,
+                           timeout=PATIENCE_S)
+    assert first.returncode == 70
     if code == 75:
         (tmp_path / "shared1").unlink()
     with subprocess.Popen([*command, str(stall_s), *program, team], cwd=tmp_path,

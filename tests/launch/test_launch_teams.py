@@ -133,7 +133,7 @@ def test_one_ranks_abort_will_do_once_all_teams_have_passed(tmp_path: Path,
 def test_but_not_if_a_store_has_an_unarchived_run(tmp_path: Path) -> None:
     (tmp_path / "old").mkdir()
     with started(tmp_path / "old", PLAIN, "joins archives spoils") as job:
-        assert job.end() == 0
+        assert job.end() == 70
     (tmp_path / "old/store1").rename(tmp_path / "store1")
     (tmp_path / "go").touch()
     with started(tmp_path, PLAIN, "joins archives slow aborts alone") as job:

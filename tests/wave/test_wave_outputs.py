@@ -147,10 +147,13 @@ def test_nor_does_an_old_name_or_an_archive_cost_it_snapshots(tmp_path: Path, na
     first = solve(run, tmp_path / "out", [1, 1], stores, steps=60, snapshot_every_steps=0)
     if name == "out":
         first = first.rename(tmp_path / "moved")
-    solve(run, tmp_path / name, [1, 1], stores, steps=70)
-    film = summary(solve(run, tmp_path / name, [1, 1], stores))
+    code = HALTED if is_archived else 0  # The film is not let into the first run's archive.
+    for steps in 70, 130:
+        wait(start(run, tmp_path / name, [1, 1], stores, steps=steps), code)
+    film = summary(tmp_path / name)
     assert (film["first_step"], film["snapshot_steps"]) == (70, [50, 70, 100, 130])
-    assert summary(solve(run, first, [1, 1], stores, snapshot_every_steps=0))["first_step"] == 60
+    wait(start(run, first, [1, 1], stores, snapshot_every_steps=0), code)
+    assert summary(first)["first_step"] == 60
 
 
 def test_another_runs_archive_fences_no_start_by_its_number(tmp_path: Path) -> None:
@@ -183,7 +186,7 @@ def test_an_archive_that_was_left_alone_is_not_taken_after_a_wipe(tmp_path: Path
     run = write_run(tmp_path, small_shot(**SAVING, archive=str(tmp_path / "archive")))
     stores = stores_in(tmp_path, "ab")
     shutil.rmtree(solve(run, tmp_path / "out", [1, 1], stores, snapshot_every_steps=0))
-    out = solve(run, tmp_path / "out", [1, 1], stores)
+    wait(start(run, out := tmp_path / "out", [1, 1], stores), HALTED)
     results = exact_outputs(out)
     for store in stores:
         shutil.rmtree(store)

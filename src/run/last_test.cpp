@@ -1,0 +1,44 @@
+#include "run/last_test.hpp"
+
+#include <fmt/format.h>
+
+#include <mutex>
+
+#include "checkpoint/host/archives.hpp"
+#include "comm/communicator.hpp"
+#include "comm/request.hpp"
+#include "run/ending.hpp"
+#include "run/exit_complaints.hpp"
+
+namespace sbx::run {
+namespace {
+
+/// An empty `lack` withdraws the complaint.
+void complain(const std::string& lack) {
+  complain_at_exit(
+      "the archives", Exit::halted,
+      lack.empty() ? "" : fmt::format("finished, but {}. {}", lack, checkpoint::kKeepStores));
+}
+
+// The program's own collectives are over by now, so the job's communicator is free.
+void test_archives() {
+  const auto lack = checkpoint::find_unarchived_at_end(MPI_COMM_WORLD, nap_until);
+  int rank = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  if (lack) complain(rank == 0 ? *lack : "");
+}
+
+}  // namespace
+
+void test_archives_at_end(MPI_Comm comm) {
+  int size = 0;
+  MPI_Comm_size(comm, &size);
+  static std::once_flag once;
+  if (size == comm::job_size()) std::call_once(once, comm::before_finalize, test_archives);
+}
+
+void complain_of_unarchived_result() {
+  if (const std::string lack = checkpoint::first_unarchived_result(); !lack.empty()) complain(lack);
+}
+
+}  // namespace sbx::run

@@ -91,7 +91,7 @@ class PartList(_Record):
 
 class Manifest(_Record):
     def __init__(self, data: bytes) -> None:
-        super().__init__(data, b"SBXMANIF", 7)
+        super().__init__(data, b"SBXMANIF", 8)
         self._string()  # the fingerprint
         self.parent = self._set_id() if self._count() else None
         self._string()  # the ledger
@@ -119,6 +119,8 @@ class Manifest(_Record):
         self._list(lambda: (self._take(18), self._count()))  # the links
         self._fixed(), self._count(), self._take(1 + len(series))  # the cut's rest, own copies
         self._list(self._fixed), self._fixed(), self._list(self._fixed)  # spectra, alias, folders
+        if self._format >= 8:
+            self._count()  # the folder's own files
         self._columns: list[list[int]] = []
         self.pieces = [piece for name, _ in sets for piece in self._pieces_in_columns(name)]
 

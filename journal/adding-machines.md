@@ -28,8 +28,19 @@ If disks forget, a round can be won twice, [which is harmless](membership.md#for
 
 ## Why no save is passed over
 
-A former holder may have pieces, and needs a place to bring them. So an empty machine gets a place only after the ranks have resumed, or when the job cannot start without it and one of the last machines with pieces is present.
-A machine with pieces gets any vacant place. Places that were lost together still count as absent at a stop, since their successors lack the stores.
+A former holder may have pieces, and needs a place to bring them. So a place is given only while the ranks step and wait for nobody, or when the job cannot start without it and one of the last machines with pieces is present.
+
+That is not enough: ranks may step in one run, and open the one that lacks pieces later. So a member also keeps its place for the whole `--wait`, unless both of these hold:
+
+- Fewer members are missing than a checkpoint has copies, so no piece can be lacking.
+- The start has opened as many runs as the job had, so each has made new copies.
+
+The applicant's pieces count for nothing. To compare their age would not do, since the newest may all be absent, and may be another run's.
+Places that were lost together still count as absent at a stop, since their successors lack the stores.
+
+## Why wiped former members start no second job
+
+They know only each other. So each successor calls the listed machine of its place, at least twice a second. A node with no record answers no roll call for three such gaps, unless it hears of a live job. That delays a first start under `sbx node` by up to 1.5 s. Lists of two, and `sbx run`, are spared.
 
 ## What the tests found
 
@@ -37,9 +48,15 @@ A machine with pieces gets any vacant place. Places that were lost together stil
 | --- | --- | --- |
 | Seed 2509 of the schedule's first form | A lone machine with all the ranks was cut off, ran on for three timeouts, and offered the places of the living | A member with most neighbours silent offers none |
 | Six other seeds | That schedule let the job shrink to one machine with one copy, and then destroyed it | The schedule's own mistake. It keeps two copies |
+| A model that tested it, on real nodes | Any piece earned a place at once. Two stale disks shut out the holders, and a job at step 287 resumed from step 40 | Pieces earn nothing |
+| The same | Three replaced members came back wiped, began a job, and ended the live one with 66 | The successors' calls |
 
 ## What is left
 
 - A job that has lost its majority takes no newcomer. It needs a new `--members` list, as before.
+- A member that is away for longer than `--wait` can lose its place before the ranks open the run that needs it.
+- The count of copies is the most that any run wants. A run with fewer is less well guarded.
+- Wiped former members that no successor can reach in those three gaps still start a job.
+- Only the disks know who has joined. After a wipe the newcomers must be written into `--members`, as the refusals say.
 - A successor inherits its place's record as a suspect, and its probation if that was drained.
 - All gossip carries the list: about 35 bytes a successor, by count.

@@ -24,6 +24,9 @@ A first start's rule now also holds if all of these do:
 - The last job that any present member knows of ended with 75.
 - One of them saw that ending under this very command, and has pieces of a run with an archive.
 - None has a run without an archive, or a later proposal.
+- The absent are under half of a majority, and under half of the machines that run ranks.
 
 So the ranks find a save, in that store or the archive, and do not begin at step 0. A later job cannot be running: its majority would include two of those present.
-One case is left. A later job was killed, every present disk that knew it was wiped or put back, and its unarchived saves lie only on absent members. The start then resumes from the archive, after the whole wait. Wiping the remaining disks always had that effect.
+
+A later job may have been killed, and every present disk that knew it wiped or put back. Without the last condition, the simulation started past such a job where 0.6's rule refuses. With it, the absent are too few to hold a whole save of that job in two copies.
+They still can if the run was a team's, had more copies, or had shrunk round sick machines. The start then resumes from the archive. Wiping the remaining disks always had that effect.

@@ -8,7 +8,6 @@
 #include "launch/net/address.hpp"
 #include "launch/net/network.hpp"
 #include "launch/os/process.hpp"
-#include "launch/vintage.hpp"
 #include "launch/vote_file.hpp"
 #include "sbx/error.hpp"
 
@@ -46,7 +45,7 @@ Place apply_for_place(const NodeOptions& options, Successors known) {
               .record = {.promised = std::max<Round>(file.found().record.promised, 1),
                          .successors = known},
               .list = list_digest(settings.members)});
-  const Knock knock{options.address, vintage_of(options.store) != kNoPieces};
+  const Knock knock{options.address};
   std::random_device random;
   std::optional<MemberId> place;
   Time heard = monotonic_now();
@@ -73,7 +72,8 @@ Place apply_for_place(const NodeOptions& options, Successors known) {
     if (monotonic_now() - heard > settings.patience) {
       throw Error(Exit::halted,
                   fmt::format("this node has no place in the job, and no member has answered for "
-                              "{:.0f} s. If the job has not ended, give --join a live member",
+                              "{:.0f} s. If the job has not ended, give --join a live member. If "
+                              "the disks were wiped, write this node into --members on all",
                               seconds(settings.patience)));
     }
     std::vector<std::string> members = known.addresses(settings.members);

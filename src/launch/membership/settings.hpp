@@ -37,6 +37,8 @@ struct Settings {
   /// waits four timeouts, and not all of `patience`. It is off since empty disks cannot check it.
   /// Give it to a new run on many machines. See journal/starts-with-absent-members.md.
   bool is_new_run = false;
+  /// Whether these members may have successors that still run the job. `sbx run`'s cannot.
+  bool may_be_replaced = false;
 
   [[nodiscard]] int size() const { return static_cast<int>(members.size()); }
   [[nodiscard]] int majority() const { return size() / 2 + 1; }
@@ -50,12 +52,20 @@ struct Settings {
   /// How many members a first start may lack. A job that has begun has left its vote with a
   /// majority, so at least two of those that are present would remember it.
   [[nodiscard]] int most_absent_at_first() const { return std::min(spares, majority() - 2); }
+  /// How many a start from an archived stop may lack. A later job that the wiped disks have
+  /// forgotten ran on a majority, or on all its machines. So few cannot hold all of its save in two
+  /// copies.
+  [[nodiscard]] int most_absent_after_stop() const {
+    return std::min(most_absent_at_first(), (std::min(majority(), machines()) - 1) / 2);
+  }
   /// How long a drained member stays so the first time. It doubles with each further time.
   [[nodiscard]] Time probation() const { return 60 * timeout; }
   /// How long a new link may take to work both ways. A large network may hold a machine's first
   /// packet to a peer for seconds, and the answer too.
   [[nodiscard]] Time first_contact() const { return std::clamp(size() / 64, 2, 4) * timeout; }
   [[nodiscard]] Time heartbeat() const { return timeout / 10; }
+  /// How often a successor calls the listed machine whose place it has.
+  [[nodiscard]] Time call_gap() const { return std::min(heartbeat(), Time{500}); }
 };
 
 }  // namespace sbx::launch

@@ -8,34 +8,57 @@
 namespace sbx::launch {
 
 /// A place's last holder may have pieces that the run needs, and cannot bring them without a place.
-/// So an empty machine gets one only from ranks that have resumed, or from a job that cannot start
-/// without it, and knows of its last save.
-bool Membership::takes_newcomer(const Knock& knock) const {
+/// So a machine gets one only from ranks that step, or from a job that cannot start without it, and
+/// knows of its last save. Its own pieces count for nothing, since they may be old or another
+/// run's.
+bool Membership::takes_newcomer() const {
   if (leaving() || outlived_since_ || stop_requested_ || known_.view.round == 0) return false;
   if (known_.running()) {
     // It may be the one that is cut off.
     if (watch_.mostly_silent(now_)) return false;
     const Activity& activity = known_.activity;
-    return in_job_ && now_ - job_seen_ < settings_.timeout &&
-           (knock.holds_pieces || (activity.position.step > 0 && !activity.misses_holders()));
+    return in_job_ && now_ - job_seen_ < settings_.timeout && activity.position.step > 0 &&
+           !activity.misses_holders();
   }
   if (!in_round_.answered || !quorate() || now_ - in_round_.grew < settings_.timeout) return false;
-  if (knock.holds_pieces) return true;
   if (known_.roll_call.holders.common(known_.view.active) == 0) return false;
   const auto proposal = decide(settings_, known_, life_);
   return !proposal || awaits_relief(proposal->view);
 }
 
-Offer Membership::answer(const Knock& knock) const {
+/// Ranks that step may have yet to open the Run that lacks pieces. It can lack none while fewer
+/// members are missing than it has copies, and it makes new copies once it is open.
+bool Membership::can_spare_the_missing() const {
+  const Activity& activity = known_.activity;
+  MemberSet here = known_.roll_call.present;
+  if (known_.running()) {
+    if (activity.position.runs < known_.view.best.runs) return false;
+    here.merge(activity.standby);
+  }
+  int missing = settings_.size() - here.size();
+  for (const auto& [member, peer] : watch_.peers()) {
+    if (!peer.neighbour) continue;
+    const bool is_silent = watch_.silent(peer, now_);
+    if (here.contains(member)) {
+      missing += is_silent ? 1 : 0;
+    } else if (known_.view.drained.contains(member) && peer.met && !is_silent) {
+      --missing;  // It came after the roll call, and stands by only after its probation.
+    }
+  }
+  return missing < settings_.machines_for(known_.roll_call.copies);
+}
+
+Offer Membership::offer() const {
   Offer offer{known_.successors};
-  if (!takes_newcomer(knock)) return offer;
+  if (!takes_newcomer()) return offer;
+  const Time kept_for = can_spare_the_missing() ? Time{0} : settings_.patience;
   const MemberSet& needed = known_.running() ? known_.view.active : known_.roll_call.present;
   MemberSet last_active;
   for (const auto& [member, peer] : watch_.peers()) {
     const bool has_room =
         known_.successors.contains(member) || known_.successors.list().size() < kMaxSuccessors;
     if (peer.neighbour && has_room && !needed.contains(member) &&
-        now_ - peer.heard > watch_.patience(peer)) {
+        now_ - peer.heard > std::max(watch_.patience(peer), kept_for)) {
       (known_.view.active.contains(member) ? last_active : offer.vacant).insert(member);
     }
   }
@@ -61,6 +84,19 @@ void Membership::hear_of(const Successors& successors) {
   known_.votes = {};
   effects_.readdress(known_.successors);
   changed();
+}
+
+/// Listed machines that come back wiped know only each other, and would start a job of their own.
+void Membership::call_listed_machine() {
+  if (holder_.generation == 0 || !has_synced_ || now_ < next_call_) return;
+  next_call_ = now_ + settings_.call_gap();
+  effects_.turn_away({self_});
+}
+
+/// Whether this node may be one of those, and have yet to get its call.
+bool Membership::awaits_call() const {
+  return settings_.may_be_replaced && settings_.size() > 2 && !born_with_history_ &&
+         known_.roll_call.survivors.size() == 0 && now_ < 3 * settings_.call_gap();
 }
 
 /// Only a sender that knows of every successor is heard. So a newcomer's witnesses, which are most

@@ -96,9 +96,8 @@ class Successors {
 /// A machine with no place asks a member for one.
 struct Knock {
   std::string address{};
-  bool holds_pieces = false;
 
-  static auto fields(auto& self) { return std::tie(self.address, self.holds_pieces); }
+  static auto fields(auto& self) { return std::tie(self.address); }
 };
 
 /// A member's answer to a knock, or to a node whose place has been taken.

@@ -17,7 +17,7 @@ TEST(Succession, AMinorityOffersNoPlace) {
     cluster.cut = [](MemberId from, MemberId to) { return (from < 2) != (to < 2); };
     for (int second = 0; second < 60; ++second) {
       cluster.run_for(1s);
-      ASSERT_EQ(cluster.join(0, true), std::nullopt) << second;
+      ASSERT_EQ(cluster.join(0), std::nullopt) << second;
     }
   }
 }
@@ -32,6 +32,41 @@ TEST(Succession, AnEmptyMachineTakesNoPlaceFromHoldersThatTheRunAwaits) {
   cluster.run_for(2s);
   EXPECT_EQ(cluster.join(0), 2);
   EXPECT_EQ(cluster.saves_passed_over(), 0);
+}
+
+TEST(Succession, HoldersKeepTheirPlacesForTheWaitWhileTheRanksAreInAnEarlierRun) {
+  // The ranks step, and have yet to open the Run whose pieces these hold.
+  for (const std::vector<MemberId>& gone : {std::vector<MemberId>{1, 2}, {1}}) {
+    Running cluster(7, 2, {.shot_steps = gone.size() == 1 ? 10 : 0});
+    for (const MemberId member : gone) cluster.crash(member);
+    cluster.program.shot_steps = 0;
+    cluster.run_for(cluster.settings.patience - 5s);
+    ASSERT_TRUE(cluster.run_until_step(1s));
+    ASSERT_EQ(cluster.join(0), std::nullopt) << gone.size();
+    cluster.run_for(10s);
+    EXPECT_THAT(cluster.join(0), testing::Optional(testing::AnyOfArray(gone)));
+  }
+}
+
+TEST(Succession, WipedFormerMembersHearOfTheirSuccessorsBeforeTheyVote) {
+  for (const int members : {3, 5}) {
+    Running cluster(members, 1);
+    cluster.settings.may_be_replaced = true;
+    for (MemberId member = 0; member < members; ++member) {
+      cluster.crash(member);
+      cluster.run_for(20s);
+      ASSERT_EQ(cluster.join((member + 1) % members), member);
+      cluster.run_for(10s);
+    }
+    for (MemberId former = members; former < 2 * members; ++former)
+      cluster.boot(former, Disk::empty);
+    cluster.run_for(5s);
+    for (MemberId former = members; former < 2 * members; ++former) {
+      EXPECT_FALSE(cluster.alive(former));
+      EXPECT_EQ(cluster.known(former).view.round, 0);
+    }
+    EXPECT_TRUE(cluster.run_until_step(1s));
+  }
 }
 
 TEST(Succession, AJobThatWaitsForMachinesTakesANewcomer) {

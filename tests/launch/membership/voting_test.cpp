@@ -89,6 +89,26 @@ TEST(Voting, WipedMembersDoWithoutAnAbsentOneOnlyIfThisCommandsStopIsArchived) {
   }
 }
 
+TEST(Voting, AnArchivedStopDoesNotOutvoteAbsentMembersThatCouldHoldALaterSave) {
+  for (const auto& [members, spares] : {std::pair(5, 3), {7, 3}}) {
+    Running cluster(members, spares, {.has_archive = true});
+    cluster.request_stop(0);
+    cluster.fail_rank(0, Trouble::stopped);
+    cluster.expect_exits(75, 20s);
+    // Member 0 sleeps through a later job. That is killed, and most of its disks are wiped.
+    cluster.begin_next_job(true);
+    for (MemberId member = 1; member < members; ++member) cluster.boot(member);
+    ASSERT_TRUE(cluster.run_until_step(30s));
+    for (MemberId member = 0; member < members; ++member) cluster.crash(member);
+    cluster.begin_next_job(true);
+    cluster.boot(0);
+    for (MemberId member = 1; member < members; ++member) {
+      if (member != 1 && (member != 3 || members == 5)) cluster.boot(member, Disk::empty);
+    }
+    EXPECT_FALSE(cluster.run_until_step(2 * cluster.settings.patience)) << members;
+  }
+}
+
 TEST(Voting, ANewRunWaitsOnlyFourTimeoutsForAnAbsentMember) {
   Cluster cluster(8, 2, 1);
   cluster.settings.is_new_run = true;

@@ -399,8 +399,9 @@ class Schedule {
     cluster_.conditions = {.delay = 1ms + cluster_.draw(30ms), .sync = 1ms + cluster_.draw(100ms)};
     const auto start_with_most = [&](MemberId keeper) {
       std::set<MemberId> absent;
-      for (int count = cluster_.settings.most_absent_at_first(); count > 0; --count)
-        absent.insert(cluster_.draw(members_));
+      const int most = keeper == kNobody ? cluster_.settings.most_absent_at_first()
+                                         : cluster_.settings.most_absent_after_stop();
+      for (int count = most; count > 0; --count) absent.insert(cluster_.draw(members_));
       for (MemberId member = 0; member < members_; ++member) {
         if (member == keeper) {
           cluster_.boot(member);

@@ -27,17 +27,31 @@ But a single mode went from 8.2 to 4.1 times fewer bytes than raw, and the spong
 - A field that fades keeps its bits, and so does a short run. With the forecast, `thin_fast_plate_at_a_cut` went from 29 to 23 times fewer bytes than raw, and a shot of 3,000 steps that had long faded from 51 to 15.
 - Rough test steps between real ones keep the cap too. Those before the first real step and after the last have only their declared bounds.
 
-## A false alarm
+## Which rms
 
 A model that tested 0.6 reported blocks at 3.25e-4 of the field's rms, in water with a sponge, on 96 x 48 x 32 and two ranks. It took that rms from the values in `SBX_HISTORY`, which are only those that cross.
-On two ranks they are half of the field: one band along z from each block. A wave that is mostly in the band that stays at home makes them far quieter than the field.
+On two ranks they are half of the field, and far quieter if the wave is mostly in the band that stays at home. Over the whole coded field, the worst block had 1.85e-4.
 
-We printed each band's squares in that run, and matched them to the recorded chunks, within 2e-7. Every 61st exchange was recorded.
+We first called that a false alarm, and changed nothing. That was wrong twice:
 
-| Exchange | The worst block's error, over the rms of what crosses | Over the field's rms |
-| --- | --- | --- |
-| 610 | 4.82e-4 | 1.80e-4 |
-| 915, the one reported | 3.25e-4 | 1.81e-4 |
-| The worst of all 32 real ones | 4.82e-4 | 1.85e-4 |
+- What crosses is all that a user can check.
+- A second reader found a real excess. Blocks are a real FFT along z, in which each wavenumber stands for two, except 0 and Nyquist's. The sum gave all the same weight.
+  So in space those blocks erred by 2.2e-4 of the field's rms. A field that is uniform along z gave 2.5e-4 in `test_block_cap.py`, and the limit is 41% over the cap.
 
-So the cap held, and nothing was changed. A cap by what crosses was not built: it would spend full precision on a faint rim while the wave is inside one block.
+**So the cap goes by the lower of the field's rms in space and the rms of all that is sent in whole blocks.** Both sums share the one read and the one reduction. The reported run now has 1.82e-4 of what crosses.
+
+Hubs share a band by its cosines across the lines. So for a band of which a part stays at home, that one transform moves ahead of the reduction, into the read.
+Counting only bands that leave whole would be a lower bound with no such move, but it is zero for a single band. The move first broke the [fluxes](mean-by-fluxes.md), which read the first band in space, and must come before it.
+
+Times fewer bytes than raw, under `compress = "always"` with a machine for each rank. Each was run once. The traces' error is against an exact run.
+
+| Run | Machines | Before | After | More bytes | Traces' error, before and after |
+| --- | --- | --- | --- | --- | --- |
+| Rough rock in a closed box, 64 x 64 x 32, 1,000 steps | 2 | 20.90 | 20.67 | 1.1% | 1.03e-4, 1.03e-4 |
+| The same | 16 | 16.32 | 16.27 | 0.3% | 1.00e-4, 0.97e-4 |
+| The water with a sponge, 2,000 steps | 2 | 21.99 | 20.78 | 5.8% | 2.07e-6, 2.07e-6 |
+| The same | 16 | 15.76 | 15.43 | 2.2% | 2.13e-6, 2.13e-6 |
+
+The two rules were not measured apart. Nor was the time: the transform that moved no longer overlaps with the link.
+
+Only the star sets a cap. Plain transposes, symbols that are not smooth, and blocks too thin for the star have only their declared bounds.

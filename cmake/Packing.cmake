@@ -11,6 +11,7 @@ set(sbx_long_tests
   accuracy.test_promise=320
   accuracy.test_solvers=60
   accuracy.test_traces=55
+  anchor_simulation_test=100
   bench.test_elastic=60
   bindings.test_lines=65
   checkpoint.test_finished_runs=90

@@ -49,6 +49,8 @@ The one rule serves restarts, saves and copies that were moved off a failing dis
 that a restart also reads the parent from the local disks, since a listed copy may be damaged. The
 judge now holds every checkpoint on four or more machines to the rule, unless fewer than three disks work.
 
+Jobs on over 128 machines need more: see [many-lost-at-once.md](many-lost-at-once.md).
+
 ## Kept arrays
 
 A snapshot is stored once and shared by every later checkpoint, so going back by one does not bring

@@ -1,4 +1,5 @@
 // The part of `Coordinator` that keeps more than the promises need, and gives it up on full disks.
+#include "checkpoint/protocol/anchor.hpp"
 #include "checkpoint/protocol/coordinator.hpp"
 
 namespace sbx::checkpoint {
@@ -23,23 +24,45 @@ Task<> Coordinator::retire() {
   }
   if (!newest_ || !cluster_.settings().stage_of(*newest_).is_finished) co_return;
   if (!is_archived) co_await spread_state();
+  if (std::exchange(anchor_, {})) co_await prune();
   if (saved_count_ > 0 && cluster_.settings().stage_of(newest_.value()).has_no_results)
     co_await other_runs_.drop_fallbacks();
 }
 
 Task<> Coordinator::spread_state() {
+  if (cluster_.outlives_two() || cluster_.settings().is_large)
+    co_await spread(newest_.value().state().id);
+}
+
+Task<bool> Coordinator::spread(SetId id) {
   const Quota quota = cluster_.affordable_for_frames(cluster_.settings().of_kept());
-  if (!cluster_.outlives_two()) co_return;
-  const SetId id = newest_.value().state().id;
   PieceSet state = spread_.contains(id) ? spread_[id] : replicas_.find(id);
   const Fallback none;
+  bool is_spread = true;
   try {
     co_await cluster_.replicate(state, quota, none, Cluster::Origin::holders,
                                 cluster_.placement().shift_like(state), cluster_.long_deadline_s());
   } catch (const Error& error) {
     if (error.exit() != Exit::halted) throw;
+    is_spread = false;
   }
   spread_[id] = std::move(state);
+  co_return is_spread;
+}
+
+Task<> Coordinator::tend_anchor() {
+  const double began_s = cluster_.world().now_s();
+  bool holds = anchor_ && !is_anchor_due(cluster_.settings(), *anchor_, newest_.value());
+  if (holds && !is_anchor_mended_) holds = is_anchor_mended_ = co_await spread(anchor_->state().id);
+  if (holds || cluster_.is_lean()) co_return;
+  const bool is_spread = co_await spread(newest_.value().state().id);
+  // A stop may have to wait for this, and then for its own save.
+  longest_anchoring_s_ = std::max(longest_anchoring_s_, cluster_.world().now_s() - began_s);
+  if (!is_spread || cluster_.is_lean()) co_return;
+  anchor_ = newest_;
+  is_anchor_mended_ = true;
+  co_await cluster_.log(Event("checkpoint_anchored", newest_.value().id().step));
+  co_await prune();
 }
 
 Task<> Coordinator::gather_states() {
@@ -56,6 +79,7 @@ Task<bool> Coordinator::shed() {
   if (cluster_.turn_lean()) {
     co_await replicas_.shed();
     co_await gather_states();
+    if (std::exchange(anchor_, {})) co_await prune();
     co_return true;
   }
   if (const bool has_shed = co_await other_runs_.shed_next(); has_shed) co_return true;

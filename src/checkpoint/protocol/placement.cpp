@@ -158,4 +158,24 @@ std::optional<int> Placement::next_holder(int saving_rank, int shift,
   return std::nullopt;
 }
 
+std::optional<int> Placement::next_in_group(int saving_rank, int shift,
+                                            const std::vector<int>& holders,
+                                            const std::set<int>& failed) const {
+  const int seats = static_cast<int>(machines_.size());
+  const int groups = std::max(seats / kGroupSize, 1);
+  const int home = machine_of(saving_rank % rank_count());
+  const int group = home % groups;
+  const int size = (seats - group + groups - 1) / groups;
+  const bool leaves_rack = could_leave_rack(holders, failed);
+  for (int tried = 0; tried < size; ++tried) {
+    // 0, 1, -1, 2: the opposite seat comes last, since a state's second copy lies near it.
+    const int turn = tried % 2 == 1 ? (tried + 1) / 2 : size - tried / 2;
+    const int machine = group + groups * ((home / groups + turn) % size);
+    if (leaves_rack && machines_[machine].rack == machines_[holders[0]].rack) continue;
+    if (is_excluded(machine) || failed.contains(machine)) continue;
+    if (std::ranges::count(holders, machine) == 0) return machine;
+  }
+  return next_holder(saving_rank, shift, holders, failed);
+}
+
 }  // namespace sbx::checkpoint

@@ -10,6 +10,9 @@
 
 namespace sbx::checkpoint {
 
+/// The least machines in a group. See `Placement::next_in_group`.
+inline constexpr int kGroupSize = 4;
+
 struct Machine {
   std::string name;
   std::string rack;        ///< Empty if unknown.
@@ -66,6 +69,11 @@ class Placement {
   /// in another rack if the copies so far could leave theirs.
   std::optional<int> next_holder(int saving_rank, int shift, const std::vector<int>& holders,
                                  const std::set<int>& failed) const;
+  /// The same for a set that is to outlive the loss of many machines. Its copies fill the group of
+  /// its rank's seat, whose seats lie a quarter of all apart. Few groups make few ways to lose a
+  /// piece, and a spare joins the group of the machine that it replaces, so restarts add none.
+  std::optional<int> next_in_group(int saving_rank, int shift, const std::vector<int>& holders,
+                                   const std::set<int>& failed) const;
 
  private:
   int best_shift(const PieceSet& set, int cost_of_shared_partners) const;

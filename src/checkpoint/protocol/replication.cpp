@@ -46,6 +46,8 @@ std::optional<int> Cluster::next_holder(const Need& need, const Fallback& fallba
     if (!failed.contains(machine) && std::ranges::count(planned, machine) == 0) return machine;
   }
   if (meets(need.quota, planned, failed) && !fallback.is_lost_with(planned)) return std::nullopt;
+  if (settings_.is_large && need.quota.wanted >= kGroupSize)
+    return placement_.next_in_group(need.rank, need.shift, planned, failed);
   return placement_.next_holder(need.rank, need.shift, planned, failed);
 }
 

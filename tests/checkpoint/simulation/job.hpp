@@ -78,6 +78,7 @@ class Job {
   double launched_s() const { return launched_s_; }
   Incarnation incarnation() const;
   const std::optional<Manifest>& newest() const { return coordinator_->newest(); }
+  const std::optional<Manifest>& anchor() const { return coordinator_->anchor(); }
 
   std::int64_t bytes_between_machines() const { return bytes_between_machines_; }
   std::size_t most_peers() const;

@@ -223,6 +223,9 @@ void Schedule::run_last_job() {
       const auto set = parse_set_prefix(name);
       if (!set || set == newest.parent || std::ranges::count(newest.sets, set, &PieceSet::id) > 0)
         continue;
+      if (const auto& anchor = job.anchor();
+          anchor && std::ranges::count(anchor->sets, set, &PieceSet::id) > 0)
+        continue;
       throw Violation{name + " was never deleted"};
     }
   }

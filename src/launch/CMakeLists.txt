@@ -7,6 +7,7 @@ sbx_part(membership
           membership/membership.cpp membership/voting.cpp membership/watching.cpp membership/seating.cpp
           membership/decision.cpp membership/succession.cpp membership/watch.cpp
   LINK sbx_base fmt::fmt)
+sbx_part(mender SOURCES mending/mender.cpp LINK sbx_membership sbx_store)
 
 sbx_part(launch
   SOURCES applicant.cpp net/address.cpp net/network.cpp net/seal.cpp
@@ -16,7 +17,8 @@ sbx_part(launch
           ranks/crew.cpp ranks/error_relay.cpp ranks/shepherd.cpp ranks/pmix_server.cpp
           ranks/input_replay.cpp ranks/other_hosts.cpp ranks/process_watch.cpp ranks/pulse_reader.cpp
           local_job.cpp node.cpp store_service.cpp stores_before.cpp supervisor.cpp vintage.cpp vote_file.cpp
-  LINK sbx_membership sbx_base PkgConfig::pmix PkgConfig::sodium Threads::Threads)
+          mending/mending_service.cpp
+  LINK sbx_membership sbx_mender sbx_base PkgConfig::pmix PkgConfig::sodium Threads::Threads)
 # Asio 1.22 picks its allocator by whether a standard header came before it, so that one file would
 # free what another made with new.
 target_compile_definitions(sbx_launch PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)

@@ -44,7 +44,8 @@ struct Wanted {
 struct Fetched {
   std::int64_t files = 0;
   std::int64_t witnesses = 0;  ///< Members that were read, and had seen the last start.
-  static auto fields(auto& s) { return std::tie(s.files, s.witnesses); }
+  std::int64_t rescued = 0;    ///< See rescue.hpp.
+  static auto fields(auto& s) { return std::tie(s.files, s.witnesses, s.rescued); }
 };
 
 /// Adds them to `own`, which is the store of the output `folder`.

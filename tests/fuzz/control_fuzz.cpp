@@ -49,8 +49,8 @@ void deliver(sbx::base::ByteReader& in, launch::Membership& member, Probe& probe
       launch::decode_message(in.get_bytes(in.rest().size() - ahead.rest().size()), kMembers);
   if (const auto* gossip = std::get_if<launch::Gossip>(&message)) {
     member.receive(from, *gossip);
-  } else if (probe.fence) {
-    probe.fence->receive(from, std::get<launch::PmixPart>(message));
+  } else if (const auto* part = std::get_if<launch::PmixPart>(&message); part && probe.fence) {
+    probe.fence->receive(from, *part);
   }
 }
 

@@ -26,6 +26,12 @@ Task<bool> needs_other_members(const Cluster& cluster, const StoresFound& seen, 
       2 * std::ranges::count_if(seen.last->groups[0], is_here) < std::ssize(seen.last->groups[0])) {
     co_return true;
   }
+  // Only its list says how many pieces a part has, but mostly they are as many as the state's.
+  PieceSet part = manifest->state();
+  for (const SetId& id : wanted.parts) {
+    part.id = id;
+    if (!files.has_all(part)) co_return true;
+  }
   co_return !std::ranges::all_of(manifest->sets, is_there) ||
       (!manifest->parts().empty() && !(std::ranges::all_of(manifest->machines, is_here) &&
                                        std::ranges::all_of(manifest->former_machines, is_here)));
@@ -54,6 +60,7 @@ Task<bool> fetch_from_members(Cluster& cluster, const StoresFound& seen,
       takers.push_back(cluster.keepers()[m]);
   }
   std::int64_t files = 0;
+  std::int64_t rescued = 0;
   int dealt_to = 0;
   // If a disk is full or fails, the pieces are dealt again among the others.
   while (!takers.empty() && std::ssize(takers) != dealt_to) {
@@ -71,6 +78,7 @@ Task<bool> fetch_from_members(Cluster& cluster, const StoresFound& seen,
         std::erase(takers, reply.rank);
       }
       files += reply.value.files;
+      rescued += reply.value.rescued;
       auto& witnesses = cluster.settings().far_witnesses;
       if (!visited) witnesses = std::max(witnesses, reply.value.witnesses);
     }
@@ -79,7 +87,11 @@ Task<bool> fetch_from_members(Cluster& cluster, const StoresFound& seen,
     cluster.world().say(
         fmt::format("{} files came from machines that have no rank of this run", files));
   }
-  co_return files > 0;
+  if (rescued > 0) {
+    cluster.world().say(
+        fmt::format("taking in {} copies that the nodes have made since the last start", rescued));
+  }
+  co_return files + rescued > 0;
 }
 
 }  // namespace sbx::checkpoint

@@ -19,6 +19,7 @@ from tests.faults.checker.stores import Listings, Piece
 from tests.faults.checker.verdict import Verdict
 
 IN_STORE = re.compile(r"(stores/[^/]+|archive)/checkpoints/([^/]+)(?:/([^/]+))?")
+RESCUED = re.compile(r"stores/[^/]+/rescued/[^/]+/[^/]+")
 RESULT = re.compile(r"outs/[^/]+/[^./][^/]*")
 ARCHIVE = "archive"
 GONE = "gone"  # of harm that a listing of the store shows
@@ -87,6 +88,10 @@ class Disks:
             self.synced.discard(entry.path)
             self._require(not RESULT.fullmatch(entry.path) and not _is_final(entry.path),
                           f"{entry.path} is written in place")
+        elif entry.operation == "rename" and RESCUED.fullmatch(entry.path):
+            # It counts only once a start has moved it into its store.
+            self._require(entry.detail in self.synced, f"{entry.path} appears before its sync")
+            self.synced.add(entry.path)
         elif entry.operation == "renamed":
             self._require((entry.path, entry.detail) not in self.fenced,
                           f"a replaced start renames {entry.detail} to {entry.path}")
@@ -110,6 +115,8 @@ class Disks:
             self._require(entry.detail in self.synced, f"{entry.path} appears before its sync")
 
     def _is_fenced(self, rename: Entry) -> bool:
+        if RESCUED.fullmatch(rename.detail):  # It comes before the claim, as a backup's file does.
+            return False
         match = IN_STORE.fullmatch(rename.detail if "/drafts/" in rename.path else rename.path)
         return match is not None and match[2] < self.folders[match[1]]
 
@@ -119,6 +126,10 @@ class Disks:
                 self.verdict.counts["moves within a store"] += 1
             case "rename" if name:
                 self._require(entry.detail in self.synced, f"{entry.path} appears before its sync")
+                if RESCUED.fullmatch(entry.detail):
+                    # It comes before the claim, which must not take it for the copy that was wiped.
+                    self.holders[name].discard(store)
+                    self.harmed = [file for file in self.harmed if file != (store, name)]
                 if name.endswith(".manifest") and store == ARCHIVE:
                     self._require_pieces(SetId.of(name), "archived", in_archive=True)
                 elif name.endswith(".manifest") and self._is_too_late(entry, store, name):

@@ -32,11 +32,11 @@ SAVE_STAGES = {
     "snapshot": "rename outs/*/state_*.npy *",
 }
 RESTORE_STAGES = {
-    "survey": "read stores/*/roster rank",  # A node reads it too, before there is any rank.
+    "survey": "read stores/*/roster rank",  # A node reads such files too, before there is any rank.
     "claim": f"rename stores/*/checkpoints/i??????-{'?' * 16} *",
     "gate_close": f"remove stores/*/drafts/i??????-{'?' * 16} *",
-    "manifest_read": "read stores/*.manifest *",
-    "piece_read": "read stores/*.piece *",
+    "manifest_read": "read stores/*.manifest rank",
+    "piece_read": "read stores/*.piece rank",
     "started": _event("run_started"),
     "repair_write": "write stores/*.piece*",
     "repair_rename": "rename stores/*/checkpoints/*.piece *",

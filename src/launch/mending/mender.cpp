@@ -1,0 +1,231 @@
+#include "launch/mending/mender.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace sbx::launch {
+namespace {
+
+using Kind = CensusNote::Kind;
+
+constexpr std::size_t kFanOut = 8;
+/// A lost machine's pieces go to this many others for each holder, so that no one disk paces them.
+constexpr std::size_t kTakers = 4;
+/// Only a hung disk uses them up, since the next view leaves out a source that has died.
+constexpr int kTriesOfASource = 9;
+
+/// The ranks publish a step only after their restore. A finished run may have been opened before
+/// the one that is under way.
+bool have_ranks_mended(const Position& position) {
+  return position.saving_step > 0 || (position.step > 0 && !position.complete);
+}
+
+}  // namespace
+
+std::size_t Mender::place_of(const Census& census, MemberId member) {
+  return std::ranges::lower_bound(census.active, member) - census.active.begin();
+}
+
+std::vector<MemberId> Mender::children(const Census& census) const {
+  const std::size_t size = census.active.size();
+  const std::size_t first = std::min(kFanOut * place_of(census, self_) + 1, size);
+  const auto all = std::span(census.active).subspan(first, std::min(kFanOut, size - first));
+  return {all.begin(), all.end()};
+}
+
+void Mender::advance(Time now, const Knowledge& known) {
+  now_ = now;
+  const View& view = known.view;
+  if (known.running() && std::pair(view.round, view.job) != followed_) {
+    followed_ = {view.round, view.job};
+    census_.reset();
+    // A new job may be refused, and must then leave the stores as they are.
+    const bool is_restart = !view.cause.empty() && known.roll_call.survivors.size() > 0;
+    if (is_restart && view.active.contains(self_) && !known.view_is_history()) {
+      census_ = Census{view.id(), view.active.list(), now};
+      effects_.list(view.id());
+    }
+  }
+  if (known.running() && have_ranks_mended(known.activity.position)) {
+    census_.reset();
+    if (transfer_ && !transfer_->is_writing) transfer_.reset();
+  }
+  if (census_) {
+    // The pieces of a disk that hangs are as good as lost.
+    if (now >= census_->began + settings_.timeout / 2 && !std::exchange(census_->has_listed, true))
+      census_->hung.insert(self_);
+    for (auto& [number, waiting] : census_->outbox) {
+      if (now < waiting.due) continue;
+      effects_.send(waiting.to, waiting.note);
+      waiting.gap = std::min(waiting.gap * 3 / 2, settings_.timeout);
+      waiting.due = now + waiting.gap;
+    }
+  }
+  if (transfer_ && !transfer_->is_writing && now >= transfer_->due) {
+    const bool may_answer =
+        transfer_->tries < kTriesOfASource && view.active.contains(transfer_->sources.back());
+    may_answer ? ask(*transfer_) : try_next_source(*transfer_);
+  }
+  settle();
+}
+
+void Mender::post(Census& census, MemberId to, CensusNote note) {
+  note.view = census.view;
+  note.number = ++notes_;
+  note.hung = census.hung;
+  if (to == self_) return to_self_.push_back(std::move(note));
+  effects_.send(to, note);
+  // The first often comes before the view does.
+  const Time gap = settings_.heartbeat() / 2;
+  census.outbox[notes_] = {to, std::move(note), gap, now_ + gap};
+}
+
+void Mender::listed(std::uint64_t view, const std::vector<HeldPiece>& held) {
+  if (!census_ || census_->view != view) return;
+  Census& census = *census_;
+  census.has_listed = true;
+  // Mostly the machine that runs the rank, so a node has few registrars.
+  const auto size = static_cast<std::uint64_t>(census.active.size());
+  std::map<MemberId, CensusNote> notes;
+  for (const HeldPiece& each : held) {
+    const auto rank = static_cast<std::uint64_t>(each.piece.id.rank);
+    notes[census.active[rank * size / settings_.ranks % size]].held.push_back(each);
+  }
+  for (auto& [registrar, note] : notes) {
+    note.kind = Kind::holdings;
+    post(census, registrar, std::move(note));
+  }
+  settle();
+}
+
+void Mender::receive(MemberId from, const CensusNote& note) {
+  if (!census_ || census_->view != note.view) return;
+  if (note.kind != Kind::ack)
+    effects_.send(from, CensusNote{.view = note.view, .number = note.number});
+  hear(*census_, from, note);
+  settle();
+}
+
+void Mender::hear(Census& census, MemberId from, const CensusNote& note) {
+  census.hung.merge(note.hung);
+  switch (note.kind) {
+    case Kind::holdings:
+      for (const auto& [piece, copies] : note.held) {
+        Record& record = census.records[piece];
+        record.holders.insert(from);
+        record.copies = std::max(record.copies, copies);
+      }
+      // A slow disk was not waited for.
+      if (census.is_complete) order_copies(census);
+      break;
+    case Kind::counted:
+      census.counted_children.insert(from);
+      break;
+    case Kind::complete:
+      if (std::exchange(census.is_complete, true)) break;
+      for (const MemberId child : children(census)) post(census, child, {Kind::complete});
+      order_copies(census);
+      break;
+    case Kind::orders:
+      for (const auto& [piece, sources] : note.orders) {
+        if (census.taken.insert(piece).second) census.queue[piece] = sources;
+      }
+      break;
+    case Kind::ack:
+      census.outbox.erase(note.number);
+      break;
+  }
+}
+
+void Mender::report_if_counted(Census& census) {
+  if (census.has_counted || !census.has_listed || !census.outbox.empty() ||
+      census.counted_children.size() < children(census).size()) {
+    return;
+  }
+  census.has_counted = true;
+  const std::size_t place = place_of(census, self_);
+  if (place == 0) return post(census, self_, {Kind::complete});
+  post(census, census.active[(place - 1) / kFanOut], {Kind::counted});
+}
+
+void Mender::order_copies(Census& census) {
+  const std::size_t size = census.active.size();
+  std::map<MemberId, CensusNote> notes;
+  for (auto& [piece, record] : census.records) {
+    std::set<MemberId> planned = record.takers;
+    planned.insert(record.holders.begin(), record.holders.end());
+    // Far from the holder, since neighbours in the list tend to fail together.
+    const std::size_t first = place_of(census, *record.holders.begin()) + size / 2 +
+                              static_cast<std::size_t>(piece.id.rank) % kTakers;
+    for (std::size_t tried = 0; tried < size && std::ssize(planned) < record.copies; ++tried) {
+      const MemberId taker = census.active[(first + tried) % size];
+      if (census.hung.contains(taker) || !planned.insert(taker).second) continue;
+      record.takers.insert(taker);
+      notes[taker].orders.push_back({piece, {record.holders.begin(), record.holders.end()}});
+    }
+  }
+  for (auto& [taker, note] : notes) {
+    note.kind = Kind::orders;
+    post(census, taker, std::move(note));
+  }
+}
+
+void Mender::settle() {
+  if (!census_) return to_self_.clear();
+  Census& census = *census_;
+  do {
+    for (const CensusNote& note : std::exchange(to_self_, {})) hear(census, self_, note);
+    report_if_counted(census);
+  } while (!to_self_.empty());
+  while (!transfer_ && !census.queue.empty()) {
+    // The newest first.
+    auto order = census.queue.extract(std::prev(census.queue.end()));
+    std::erase_if(order.mapped(), [this](MemberId source) {
+      return source == self_ || source < 0 || source >= settings_.size();
+    });
+    if (order.mapped().empty()) continue;
+    ask(transfer_.emplace(Transfer{{order.key()}, std::move(order.mapped())}));
+  }
+}
+
+void Mender::ask(Transfer& transfer) {
+  ++transfer.tries;
+  transfer.due = now_ + settings_.timeout / 3;
+  effects_.send(transfer.sources.back(), transfer.next);
+}
+
+// All copies of a piece are alike, so the next source goes on from the same offset.
+void Mender::try_next_source(Transfer& transfer) {
+  transfer.sources.pop_back();
+  transfer.tries = 0;
+  transfer.sources.empty() ? transfer_.reset() : ask(transfer);
+}
+
+void Mender::receive(MemberId from, const Chunk& chunk) {
+  if (!transfer_ || transfer_->is_writing || from != transfer_->sources.back() ||
+      chunk.ask.piece != transfer_->next.piece || chunk.ask.offset != transfer_->next.offset) {
+    return;
+  }
+  if (!chunk.bytes) {
+    try_next_source(*transfer_);
+    return settle();
+  }
+  transfer_->is_writing = true;
+  transfer_->is_last = std::ssize(*chunk.bytes) < kChunkBytes;
+  transfer_->next.offset += std::ssize(*chunk.bytes);
+  effects_.write(chunk, transfer_->is_last);
+}
+
+void Mender::written(bool succeeded) {
+  if (!transfer_) return;
+  if (succeeded && !transfer_->is_last) {
+    transfer_->is_writing = false;
+    transfer_->tries = 0;
+    return ask(*transfer_);
+  }
+  if (census_ && succeeded) census_->queue.erase(transfer_->next.piece);
+  transfer_.reset();
+  settle();
+}
+
+}  // namespace sbx::launch

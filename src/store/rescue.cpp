@@ -1,0 +1,159 @@
+#include "store/rescue.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "store/store_finder.hpp"
+
+namespace sbx::checkpoint {
+namespace {
+
+/// For a piece that came here by a repair, without its manifest. Only one with a copy is repaired.
+constexpr int kCopiesOfRepaired = 2;
+constexpr const char* kDraftName = "next.draft";
+
+Path folder_of(const Path& base, std::uint64_t run) {
+  return base / kRescuedFolder / fmt::format("{:016x}", run);
+}
+
+void remove_folder(FileSystem& files, const Path& folder) {
+  const std::vector<std::string> names = files.list(folder);
+  for (const std::string& name : names) files.remove(folder / name);
+  files.remove(folder);
+}
+
+template <class Record>
+std::optional<Record> read_if_whole(const Store& store, const std::string& name) try {
+  return unseal_if_whole<Record>(store.read_record(name));
+} catch (const std::system_error&) {
+  return std::nullopt;
+}
+
+/// The least that each listed set must have.
+std::map<SetId, int> copies_by_set(const Store& store, const Inventory& inventory) {
+  std::map<SetId, int> copies;
+  for (const SetId& id : inventory.manifests) {
+    const auto manifest = read_if_whole<Manifest>(store, manifest_name(id));
+    if (!manifest) continue;
+    for (const PieceSet& set : manifest->sets) copies[set.id] = manifest->least_copies_of(set);
+    for (const auto& part : manifest->parts())
+      copies[part.set] = manifest->least_copies_of(*part.series);
+  }
+  return copies;
+}
+
+}  // namespace
+
+void Rescue::list_store(const Path& root, bool is_alone, std::vector<HeldPiece>& held) {
+  const Store store(*files_, root);
+  const auto roster = read_if_whole<Roster>(store, kRosterName);
+  const auto last = roster ? roster : read_if_whole<Roster>(store, kEndedName);
+  if (!is_alone && last && last->failed.count == 0) return;
+  const Inventory inventory = store.inventory();
+  const std::uint64_t run = inventory.owner.run();
+  if (!inventory.pieces.empty()) roots_[run] = root;
+  std::map<SetId, int> copies = copies_by_set(store, inventory);
+  const bool is_new = !roster && inventory.manifests.empty();
+  for (const PieceId& id : inventory.pieces)
+    held.push_back({{run, id}, is_new ? kCopiesOfRepaired : copies[id.set]});
+}
+
+std::vector<HeldPiece> Rescue::list() {
+  std::vector<HeldPiece> held;
+  // These first, since a start may be moving them into its store.
+  for (const std::string& folder : files_->list(base_ / kRescuedFolder)) {
+    std::uint64_t run = 0;
+    std::from_chars(folder.data(), folder.data() + folder.size(), run, 16);
+    for (const std::string& name : files_->list(folder_of(base_, run))) {
+      if (const auto id = parse_piece_name(name)) held.push_back({{run, *id}, kCopiesOfRepaired});
+    }
+  }
+  std::vector<Path> roots;
+  for (const auto& name : files_->list(base_ / kRunsFolder))
+    roots.push_back(base_ / kRunsFolder / name);
+  if (Store(*files_, base_).owner()) roots.push_back(base_);
+  for (const Path& root : roots) {
+    try {
+      list_store(root, roots.size() == 1, held);
+    } catch (const std::exception&) {
+      continue;  // Damage to one run's store is no reason to give up the others'.
+    }
+  }
+  return held;
+}
+
+Buffer Rescue::read(const RunPiece& piece, std::int64_t offset, std::int64_t count) const {
+  const std::string name = piece_name(piece.id);
+  try {
+    return files_->read(folder_of(base_, piece.run) / name, offset, count);
+  } catch (const std::system_error& error) {
+    if (!is_gone(error.code()) || !roots_.contains(piece.run)) throw;
+  }
+  const Store store(*files_, roots_.at(piece.run));
+  try {
+    return store.read(name, offset, count);
+  } catch (const std::system_error& error) {
+    // A start may have just claimed the store, which renames its folder.
+    if (!is_gone(error.code())) throw;
+    return store.read(name, offset, count);
+  }
+}
+
+void Rescue::write(const RunPiece& piece, std::int64_t offset, std::span<const std::byte> bytes,
+                   bool is_last) const {
+  const Path folder = folder_of(base_, piece.run);
+  const Path draft = folder / kDraftName;
+  try {
+    if (offset == 0) {
+      files_->make_folder(folder);
+      files_->remove(draft);
+    }
+    files_->write_and_sync(draft, offset, bytes);
+    if (!is_last) return;
+    files_->rename(draft, folder / piece_name(piece.id));
+    // The node's vote has made the store's own folder durable.
+    for (const Path& level : {folder, folder.parent_path(), base_}) files_->sync_folder(level);
+  } catch (const std::system_error&) {
+    files_->remove(draft);
+    throw;
+  }
+}
+
+void Rescue::clear() const {
+  const Path all = base_ / kRescuedFolder;
+  const std::vector<std::string> runs = files_->list(all);
+  for (const std::string& run : runs) remove_folder(*files_, all / run);
+  files_->remove(all);
+}
+
+std::int64_t take_rescued(const Store& own, std::uint64_t run, const Incarnation& last) {
+  FileSystem& files = own.files();
+  const Path folder = folder_of(base_of(own.root()), run);
+  std::int64_t count = 0;
+  Path target;
+  for (const std::string& name : files.list(folder)) {
+    const auto id = parse_piece_name(name);
+    if (!id) continue;
+    if (target.empty()) {
+      const Incarnation owner = own.owner().value_or(std::max(last, id->set.incarnation));
+      target = own.root() / kCheckpointsFolder / folder_name(owner);
+      files.make_folder(target);
+    }
+    files.rename(folder / name, target / name);
+    ++count;
+  }
+  if (count > 0) files.sync_folder(target);
+  return count;
+}
+
+void drop_rescued(const Store& own, std::uint64_t run, const Lease& lease) try {
+  const Path base = base_of(own.root());
+  if (!own.files().list(base / kRescuedFolder).empty() && lease())
+    remove_folder(own.files(), folder_of(base, run));
+} catch (const std::system_error&) {
+  // The node may still be writing there. The next prune tries again.
+}
+
+}  // namespace sbx::checkpoint

@@ -1,0 +1,60 @@
+// Spare copies that a launcher's nodes make between two starts: STORE/rescued/RUN/SET-rankR.piece.
+//
+// They lie outside every run's store, so they need no fence, and count for no promise. A start
+// takes them in only if it lacks a piece, and checks them then like any other copy.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "store/store.hpp"
+
+namespace sbx::checkpoint {
+
+inline constexpr const char* kRescuedFolder = "rescued";
+
+struct RunPiece {
+  std::uint64_t run = 0;  ///< Whose store has it. A branch also has its original's pieces.
+  PieceId id;
+
+  auto operator<=>(const RunPiece&) const = default;
+  static auto fields(auto& s) { return std::tie(s.run, s.id); }
+};
+
+struct HeldPiece {
+  RunPiece piece;
+  std::int32_t copies = 0;  ///< Those that it was saved with, or 0 if no manifest here lists it.
+  static auto fields(auto& s) { return std::tie(s.piece, s.copies); }
+};
+
+/// A node's view of its machine's store. Every call blocks on the disk, and failures throw.
+class Rescue {
+ public:
+  Rescue(FileSystem& files, Path base) : files_(&files), base_(std::move(base)) {}
+
+  /// Rescued ones too. In a store of several runs, it leaves out those that have ended well.
+  std::vector<HeldPiece> list();
+  /// Of a piece that has been listed. Fewer than `count` bytes only at its end.
+  Buffer read(const RunPiece& piece, std::int64_t offset, std::int64_t count) const;
+  /// One piece at a time, from offset 0 on. It appears, whole and durable, with its last bytes.
+  void write(const RunPiece& piece, std::int64_t offset, std::span<const std::byte> bytes,
+             bool is_last) const;
+  /// Deletes the rescued pieces of all runs.
+  void clear() const;
+
+ private:
+  void list_store(const Path& root, bool is_alone, std::vector<HeldPiece>& held);
+
+  FileSystem* files_;
+  Path base_;
+  std::map<std::uint64_t, Path> roots_;  ///< By run.
+};
+
+/// Moves this machine's rescued pieces of `run` into its store, as a backup's files would come.
+/// A store that has no owner yet takes `last`. Returns how many came.
+std::int64_t take_rescued(const Store& own, std::uint64_t run, const Incarnation& last);
+
+/// For a start that has given its checkpoint all its copies back.
+void drop_rescued(const Store& own, std::uint64_t run, const Lease& lease);
+
+}  // namespace sbx::checkpoint

@@ -22,6 +22,7 @@ def problem(tmp_path_factory: pytest.TempPathFactory) -> Problem:
     "kill_all_in_save/manifest_rename",
     "kill_all_in_restore/repair_rename",
     "two_disks_wiped_while_adopting/1",
+    "disks_lost_faster_than_restarts/6",
     "damaged/piece/swapped/all",
     "replaced_job_wakes/snapshot",
     "wiped_members_resume_without_a_spare",

@@ -46,6 +46,7 @@ struct StoreFindings {
   bool is_unreadable = false;
   std::int32_t least_machines = INT32_MAX;  ///< Of any run with an archive.
   double whole_reading_s = 0;  ///< What a stop would take to read this machine's share.
+  std::string passed_over{};   ///< For the user: a lack that is not this job's to mend.
 };
 
 /// Which kinds of run some stores hold.

@@ -82,18 +82,19 @@ class Debts {
     }
     const std::string absent = absent_machine(note);
     if (absent.empty()) return false;
-    found.push_back(
-        {.run = note.run,
-         .start = {id.incarnation.number, id.incarnation.id},
-         .checkpoint = {id.step, id.incarnation.number, id.serial},
-         .lack = fmt::format("step {} of the run in {} is not archived in {}, and lies on "
-                             "machines with no ranks, such as {} (give them ranks, or to give "
-                             "that run up, delete {})",
-                             id.step, folder.string(), archive.string(), absent, source)});
+    base::RunFinding finding{
+        .run = note.run,
+        .start = {id.incarnation.number, id.incarnation.id},
+        .checkpoint = {id.step, id.incarnation.number, id.serial},
+        .lack = fmt::format("step {} of the run in {} is not archived in {}, and lies on "
+                            "machines with no ranks, such as {} (give them ranks, or to give "
+                            "that run up, delete {})",
+                            id.step, folder.string(), archive.string(), absent, source)};
+    found.push_back({std::move(finding), folder, note.has_ended && !note.was_archived});
     return false;
   }
 
-  std::vector<base::RunFinding> found;
+  std::vector<AbsentDebt> found;
 
  private:
   /// The folder stands for a store that holds none of the pieces.
@@ -160,9 +161,9 @@ bool has_notes(FileSystem& files, const std::set<RunPlaces>& known, const std::s
   return std::ranges::any_of(stores, has_list) || !noted_folders(files, known).empty();
 }
 
-std::vector<base::RunFinding> debts_of_absent(FileSystem& files, const std::set<RunPlaces>& known,
-                                              const std::set<Path>& stores,
-                                              const std::set<std::string>& present) {
+std::vector<AbsentDebt> debts_of_absent(FileSystem& files, const std::set<RunPlaces>& known,
+                                        const std::set<Path>& stores,
+                                        const std::set<std::string>& present) {
   Debts debts(files, known, present);
   for (const Path& folder : noted_folders(files, known)) {
     const auto note = read_if_there<DebtNote>(files, note_of(folder));

@@ -36,6 +36,9 @@ struct RunPlaces {
   Path archive;
   bool is_survey = false;  ///< `assign_archives` has declared all the runs beside them.
   auto operator<=>(const RunPlaces&) const = default;
+  bool covers(const Path& other) const {
+    return is_survey ? folder.parent_path() == other.parent_path() : folder == other;
+  }
 };
 
 /// Tells a store on this host from all others.
@@ -50,10 +53,16 @@ void list_runs_elsewhere(const Path& store, const std::vector<NotedRun>& runs);
 /// Whether these stores have such a list, or a note lies beside a `known` folder.
 bool has_notes(FileSystem& files, const std::set<RunPlaces>& known, const std::set<Path>& stores);
 
+struct AbsentDebt {
+  base::RunFinding finding;
+  Path folder;
+  bool is_owed = false;  ///< It has ended in good order, and never was archived.
+};
+
 /// The noted runs that their archives lack, and that have a machine besides those `present`. A run
 /// counts if its job had one of these `stores`, or if it has ended beside a `known` folder.
-std::vector<base::RunFinding> debts_of_absent(FileSystem& files, const std::set<RunPlaces>& known,
-                                              const std::set<Path>& stores,
-                                              const std::set<std::string>& present);
+std::vector<AbsentDebt> debts_of_absent(FileSystem& files, const std::set<RunPlaces>& known,
+                                        const std::set<Path>& stores,
+                                        const std::set<std::string>& present);
 
 }  // namespace sbx::checkpoint

@@ -39,6 +39,7 @@ struct ArchiveState {
   std::uint64_t name_in_cuts = 0;
   Cut cut{};
   bool has_vanished = false;  ///< It had this checkpoint once, and now has no sign of the run.
+  bool is_rescued = false;    ///< Its folder and archive are gone, and this is of its new place.
   Rereading rereading{};      ///< The one that was given, with this archive added.
 };
 

@@ -104,3 +104,61 @@ def test_a_result_on_machines_with_no_ranks_counts(tmp_path: Path) -> None:
     start(SHOTS, tmp_path, "blocked", code=70)
     (tmp_path / "archives/blocked").unlink()
     assert "with no ranks, such as m0" in start(elsewhere + SHOTS, tmp_path, "next", code=70).stderr
+
+
+# The first word gives each rank's machine.
+ON = """
+    name = words.pop(0)[comm.rank]
+    os.environ.update(SBX_MACHINE="m" + name, SBX_STORE="stores/" + name)"""
+KILLED = """
+    with open_run("killed", compress="lossless", checkpoint_every_steps=10,
+                  checkpoint_archive="archives/killed") as run:
+        run.protect_field("u", u, *where)
+        run.independent()
+        run.solve(**count(u), after_step=lambda n: n == 15 and (
+            await_event(run, 10, ["checkpoint_saved"]), comm.Barrier(), os._exit(9)))"""
+STOPPED = """
+    with sbx.exit_on_error(), open_run("stopped", 10 ** 6, compress="lossless",
+                                       checkpoint_archive="archives/stopped") as run:
+        run.protect_field("u", u, *where)
+        run.independent()
+        run.solve(**count(u), after_step=lambda n: n == 5 and os.kill(os.getpid(), signal.SIGUSR1))
+"""
+CAUGHT = """
+    try:
+        with open_run("last", 20, compress="off", checkpoint_fingerprint="last") as run:
+            run.protect_field("u", u, *where)
+            run.no_test_steps()
+            run.solve(lambda n: np.add(u, np.nan, out=u))
+    except sbx.Error:
+        print("caught")"""
+
+
+def test_a_removed_run_that_lies_partly_on_other_machines_fails_no_job(tmp_path: Path) -> None:
+    start(ON + SHOTS, tmp_path, "0123", "first", machines=4)
+    for removed in "first", "archives/first":
+        shutil.rmtree(tmp_path / removed)
+    assert "first is not archived" in start(ON + SHOTS, tmp_path, "04", "next").stderr
+    start(ON + STOPPED, tmp_path, "04", code=75)
+    start(ON + SHOTS, tmp_path, "123", "third", machines=3)
+    (rescued,) = tmp_path.glob("archives/first/earlier/*")
+    assert archived_step(tmp_path, str(rescued)) == 20
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_nor_does_another_jobs_killed_run(tmp_path: Path, is_removed: bool) -> None:
+    (tmp_path / "archives").mkdir()
+    (tmp_path / "archives/killed").symlink_to("no/such/folder")
+    start(ON + KILLED, tmp_path, "0123", machines=4, code=9)
+    (tmp_path / "archives/killed").unlink()
+    if is_removed:
+        shutil.rmtree(tmp_path / "killed")
+    assert "killed is not archived" in start(ON + SHOTS, tmp_path, "04", "next").stderr
+    if not is_removed:
+        start(ON + TENDS, tmp_path, "04", code=70)
+
+
+def test_an_error_that_the_program_catches_skips_no_test(tmp_path: Path) -> None:
+    start(SHOTS, tmp_path, "blocked", code=70)
+    result = start(SHOTS + CAUGHT, tmp_path, "next", code=70)
+    assert "caught" in result.stdout and "blocked is not archived" in result.stderr

@@ -369,7 +369,8 @@ def test_and_of_a_team_that_was_cut_short_there(tmp_path: Path, fault: str, code
     if fault == "blocked":
         shutil.rmtree(tmp_path / "archive")
         (tmp_path / "archive").touch()
-    start(SECOND_TEAM, tmp_path, "shot", 40, 21, "checkpoint_archive=archive", machines=4)
+    start(SECOND_TEAM, tmp_path, "shot", 40, 21, "checkpoint_archive=archive", machines=4,
+          code=70 if fault == "blocked" else 0)
     said = start(SHOTS, tmp_path, "last", code=code).stderr
     if code == 70:
         os.unlink(said.split("delete ")[1].split(")")[0])

@@ -35,4 +35,9 @@ This was a skim. It read the porters' lists of changed assertions, and searched 
 | The swapped field under `no_test_steps` was deleted | **Weaker, and since restored:** `test_a_small_swapped_field_is_refused_with_no_test_steps` |
 | An initial state that is set in `before_steps` resumed with no fingerprint | **Weaker, and since restored:** `test_before_steps_hides_no_edit_and_no_test_state` |
 | `test_threshold_of_0_4` was refused at 6, not at 4 | **Weaker, and since restored.** It hid a bug |
+| An archive that freezes between saves gave 0, and now 70 | Needed. 0 now means that the archive is whole. The test's subject, that `mpirun` ends, is still asserted |
+| A run that drops its `block_tolerance` stayed unbounded | Needed. It now starts over, and the test asserts the steps given up and the verdict |
+| A series that `before_steps` opens made the run start over inside that call | Needed. The start-over now follows the call. The test's program stores whichever step it is given |
+| The checker's fence spares a file that moves from `STORE/rescued` | Looser by that one path. The move comes before the claim, and the file must have been synced |
+| The `absentees` schedule lacks fewer members in its second start | Needed. The rule was narrowed, since the wider one passed over saves |
 | An early end's snapshot was tested from every 5 steps to 4, not from 4 to 5 | **Weaker, and mended.** It hid [a bug](bugs/early-end-kept-an-old-snapshot.md). Both directions are now tested |

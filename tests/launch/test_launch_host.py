@@ -117,11 +117,12 @@ def test_a_hung_disk_does_not_keep_a_supervisor_from_ending(tmp_path: Path, disk
 def test_an_archive_that_freezes_between_saves_lets_mpirun_end(
         tmp_path: Path, disk: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("SBX_DISK_PATIENCE_S", "5")
-    start("""
+    ended = start("""
     with sbx.exit_on_error(), open_run("out", 20, checkpoint_archive=words[0] + "/archive",
                                        compress="lossless") as run:
         run.protect_field("u", u, *where)
         def freeze(n):
             if n == 10 and comm.rank == 0:
                 assert os.system(f"fsfreeze --freeze {words[0]} && sleep 0.1") == 0
-        run.solve(**count(u), after_step=freeze)""", tmp_path, disk)
+        run.solve(**count(u), after_step=freeze)""", tmp_path, disk, code=70)
+    assert "is not archived in" in ended.stderr

@@ -65,14 +65,18 @@ def test_the_page_shows_the_whole_run(restarted: Path) -> None:
     assert sections["timeline"].count(f"step {last}: checkpoint saved") == 1
 
 
-def test_a_run_with_a_block_tolerance_says_so_after_it_is_dropped(tmp_path: Path) -> None:
+def test_a_run_with_a_block_tolerance_says_so_until_it_starts_over(tmp_path: Path) -> None:
     run = write_run(tmp_path, small_shot(compress="always", checkpoint_every_steps=40,
                                          checkpoint_copies=2, budget_steps=130))
-    for steps, block_tolerance in (60, 1e-4), (130, 0.0):
-        out = solve(run, tmp_path / "out", [2, 1], steps=steps, block_tolerance=block_tolerance)
-        assert (summary(out)["verdict"], summary(out)["error_estimate"]) == ("unbounded", None)
-        assert report(out).returncode == 0
-        assert "no budget" in shown(out / "report.html", "The whole run has no bound")["budget"]
+    out = solve(run, tmp_path / "out", [2, 1], steps=60, block_tolerance=1e-4)
+    assert (summary(out)["verdict"], summary(out)["error_estimate"]) == ("unbounded", None)
+    assert report(out).returncode == 0
+    assert "no budget" in shown(out / "report.html", "The whole run has no bound")["budget"]
+
+    bounded = summary(solve(run, out, [2, 1], steps=130, block_tolerance=0.0))
+    assert (bounded["verdict"], bounded["steps_given_up"]) == ("balanced", 60)
+    assert report(out).returncode == 0
+    assert "The whole run has no bound" not in (out / "report.html").read_text()
 
 
 @needs_open_mpi

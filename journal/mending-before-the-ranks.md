@@ -43,6 +43,11 @@ In simulation, 300 nodes with 2% of their messages lost copy exactly the lost ma
 - A member whose disk hung was counted as empty, and was then told to take copies. The tree now carries the names of such members.
 - Idle members reported their pieces at first. One that has been set aside holds checkpoints long since deleted, which would have been copied at each restart.
 
+## Finished runs
+
+The first version left out every run that had ended well, to keep a survey's census short. A tester then lost a finished shot with no archive to five disks in turn, and the job ended with 64 before it reached the shot under way.
+The census now has all runs. A taker copies the pieces of the run under way first, so finished shots cannot delay them by more than one piece. The census of a survey with thousands of shots has not been timed.
+
 ## What is left
 
 - Manifests and the lists of frames are not copied. They lie on a majority, and one is enough.

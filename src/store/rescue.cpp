@@ -46,18 +46,18 @@ std::map<SetId, int> copies_by_set(const Store& store, const Inventory& inventor
 
 }  // namespace
 
-void Rescue::list_store(const Path& root, bool is_alone, std::vector<HeldPiece>& held) {
+void Rescue::list_store(const Path& root, std::vector<HeldPiece>& held) {
   const Store store(*files_, root);
   const auto roster = read_if_whole<Roster>(store, kRosterName);
   const auto last = roster ? roster : read_if_whole<Roster>(store, kEndedName);
-  if (!is_alone && last && last->failed.count == 0) return;
+  const bool is_under_way = !last || last->failed.count > 0;
   const Inventory inventory = store.inventory();
   const std::uint64_t run = inventory.owner.run();
   if (!inventory.pieces.empty()) roots_[run] = root;
   std::map<SetId, int> copies = copies_by_set(store, inventory);
   const bool is_new = !roster && inventory.manifests.empty();
   for (const PieceId& id : inventory.pieces)
-    held.push_back({{run, id}, is_new ? kCopiesOfRepaired : copies[id.set]});
+    held.push_back({{run, id}, is_new ? kCopiesOfRepaired : copies[id.set], is_under_way});
 }
 
 std::vector<HeldPiece> Rescue::list() {
@@ -76,7 +76,7 @@ std::vector<HeldPiece> Rescue::list() {
   if (Store(*files_, base_).owner()) roots.push_back(base_);
   for (const Path& root : roots) {
     try {
-      list_store(root, roots.size() == 1, held);
+      list_store(root, held);
     } catch (const std::exception&) {
       continue;  // Damage to one run's store is no reason to give up the others'.
     }
@@ -133,6 +133,7 @@ std::int64_t take_rescued(const Store& own, std::uint64_t run, const Incarnation
   const Path folder = folder_of(base_of(own.root()), run);
   std::int64_t count = 0;
   Path target;
+  std::vector<std::string> present;
   for (const std::string& name : files.list(folder)) {
     const auto id = parse_piece_name(name);
     if (!id) continue;
@@ -140,7 +141,10 @@ std::int64_t take_rescued(const Store& own, std::uint64_t run, const Incarnation
       const Incarnation owner = own.owner().value_or(std::max(last, id->set.incarnation));
       target = own.root() / kCheckpointsFolder / folder_name(owner);
       files.make_folder(target);
+      present = files.list(target);
     }
+    // This holds no lease, and the copy is unchecked, so it must replace nothing.
+    if (std::ranges::count(present, name) > 0) continue;
     files.rename(folder / name, target / name);
     ++count;
   }

@@ -24,7 +24,8 @@ struct RunPiece {
 struct HeldPiece {
   RunPiece piece;
   std::int32_t copies = 0;  ///< Those that it was saved with, or 0 if no manifest here lists it.
-  static auto fields(auto& s) { return std::tie(s.piece, s.copies); }
+  bool is_urgent = true;    ///< False if its run has ended well.
+  static auto fields(auto& s) { return std::tie(s.piece, s.copies, s.is_urgent); }
 };
 
 /// A node's view of its machine's store. Every call blocks on the disk, and failures throw.
@@ -32,7 +33,7 @@ class Rescue {
  public:
   Rescue(FileSystem& files, Path base) : files_(&files), base_(std::move(base)) {}
 
-  /// Rescued ones too. In a store of several runs, it leaves out those that have ended well.
+  /// Of all runs, and rescued ones too.
   std::vector<HeldPiece> list();
   /// Of a piece that has been listed. Fewer than `count` bytes only at its end.
   Buffer read(const RunPiece& piece, std::int64_t offset, std::int64_t count) const;
@@ -43,7 +44,7 @@ class Rescue {
   void clear() const;
 
  private:
-  void list_store(const Path& root, bool is_alone, std::vector<HeldPiece>& held);
+  void list_store(const Path& root, std::vector<HeldPiece>& held);
 
   FileSystem* files_;
   Path base_;

@@ -9,6 +9,7 @@
 
 #include "launch/mending/mender.hpp"
 #include "simulation/schedule.hpp"
+#include "store/store_finder.hpp"
 
 namespace sbx::checkpoint::simulation {
 namespace {
@@ -230,6 +231,21 @@ TEST(Mending, CopiesOnlyWhatWasLostAndEachNodeTalksToFew) {
     EXPECT_EQ(nodes.copies_made, lost);
   }
   EXPECT_LE(nodes.most_peers(), 30);
+}
+
+TEST(Mending, CoversAFinishedRunBesideAnother) {
+  Schedule schedule(1, 6, 0);
+  put_under_nodes(schedule);
+  schedule.plan.records_end = true;
+  ASSERT_EQ(schedule.run().failure(), "");
+  const auto lost = schedule.site().machines[2].pieces();
+  ASSERT_GT(lost, 0);
+  schedule.wipe(2);
+  for (Volume& volume : schedule.site().machines)
+    volume.disk.make_folder(Path("/a/store") / kRunsFolder / "next");
+  Nodes nodes(schedule.site(), schedule.plan.ranks);
+  nodes.vote_and_run_for(10);
+  EXPECT_EQ(nodes.copies_made, lost);
 }
 
 TEST(Mending, LeavesAloneWhatWasSavedWithOneCopy) {

@@ -110,10 +110,11 @@ void Mender::hear(Census& census, MemberId from, const CensusNote& note) {
   census.hung.merge(note.hung);
   switch (note.kind) {
     case Kind::holdings:
-      for (const auto& [piece, copies] : note.held) {
+      for (const auto& [piece, copies, is_urgent] : note.held) {
         Record& record = census.records[piece];
         record.holders.insert(from);
         record.copies = std::max(record.copies, copies);
+        record.is_urgent |= is_urgent;
       }
       // A slow disk was not waited for.
       if (census.is_complete) order_copies(census);
@@ -127,8 +128,8 @@ void Mender::hear(Census& census, MemberId from, const CensusNote& note) {
       order_copies(census);
       break;
     case Kind::orders:
-      for (const auto& [piece, sources] : note.orders) {
-        if (census.taken.insert(piece).second) census.queue[piece] = sources;
+      for (const auto& [piece, sources, is_urgent] : note.orders) {
+        if (census.taken.insert(piece).second) census.queue[{is_urgent, piece}] = sources;
       }
       break;
     case Kind::ack:
@@ -161,7 +162,8 @@ void Mender::order_copies(Census& census) {
       const MemberId taker = census.active[(first + tried) % size];
       if (census.hung.contains(taker) || !planned.insert(taker).second) continue;
       record.takers.insert(taker);
-      notes[taker].orders.push_back({piece, {record.holders.begin(), record.holders.end()}});
+      notes[taker].orders.push_back(
+          {piece, {record.holders.begin(), record.holders.end()}, record.is_urgent});
     }
   }
   for (auto& [taker, note] : notes) {
@@ -178,13 +180,13 @@ void Mender::settle() {
     report_if_counted(census);
   } while (!to_self_.empty());
   while (!transfer_ && !census.queue.empty()) {
-    // The newest first.
+    // The run under way first, and the newest of its pieces.
     auto order = census.queue.extract(std::prev(census.queue.end()));
     std::erase_if(order.mapped(), [this](MemberId source) {
       return source == self_ || source < 0 || source >= settings_.size();
     });
     if (order.mapped().empty()) continue;
-    ask(transfer_.emplace(Transfer{{order.key()}, std::move(order.mapped())}));
+    ask(transfer_.emplace(Transfer{{order.key().second}, std::move(order.mapped())}));
   }
 }
 
@@ -223,7 +225,10 @@ void Mender::written(bool succeeded) {
     transfer_->tries = 0;
     return ask(*transfer_);
   }
-  if (census_ && succeeded) census_->queue.erase(transfer_->next.piece);
+  if (census_ && succeeded) {
+    for (const bool is_urgent : {false, true})
+      census_->queue.erase({is_urgent, transfer_->next.piece});
+  }
   transfer_.reset();
   settle();
 }

@@ -29,7 +29,8 @@ struct CensusNote {
   struct Order {
     RunPiece piece;
     std::vector<MemberId> sources;
-    static auto fields(auto& s) { return std::tie(s.piece, s.sources); }
+    bool is_urgent = false;
+    static auto fields(auto& s) { return std::tie(s.piece, s.sources, s.is_urgent); }
   };
 
   Kind kind = Kind::ack;
@@ -93,6 +94,7 @@ class Mender {
     std::set<MemberId> holders;
     std::set<MemberId> takers;
     int copies = 0;
+    bool is_urgent = false;
   };
   /// All that lasts for one view.
   struct Census {
@@ -108,7 +110,8 @@ class Mender {
     std::map<std::int64_t, Unacknowledged> outbox{};
     std::map<RunPiece, Record> records{};  ///< Of the pieces whose registrar this is.
     std::set<RunPiece> taken{};
-    std::map<RunPiece, std::vector<MemberId>> queue{};  ///< With their sources.
+    /// By urgency and piece, with their sources.
+    std::map<std::pair<bool, RunPiece>, std::vector<MemberId>> queue{};
   };
   /// It goes on through a new census, or a long one might never end.
   struct Transfer {

@@ -7,6 +7,7 @@ import pytest
 
 from tests.launch.nodes import SOLVER, sbx, starts, step
 from tests.launch.test_launch_supervise import MPIRUN
+from tests.support.mpirun import BUILD, CACHE, PYTHON
 
 SPINNING = [{"self,tcp": "self,vader", "1": "0"}.get(word, word) for word in MPIRUN]
 
@@ -33,6 +34,27 @@ def test_a_spin_on_shared_memory_for_a_hung_rank_is_no_work(tmp_path: Path, plac
     """Before the Run, rank 1 sleeps for ever. After it, rank 1 is stopped by a signal."""
     result = supervise("", tmp_path, f"{place}=1 do=strand once=1", SPINNING)
     assert result.returncode == 0 and "outside a Run" in result.stderr
+
+
+@pytest.mark.skipif(CACHE["SBX_PYTHON"] != "ON", reason="the Python package is not built")
+def test_a_wait_to_test_the_archives_is_no_work(tmp_path: Path) -> None:
+    program = """if True:
+        import os, signal, sys, numpy as np, sbx
+        from mpi4py import MPI
+        os.chdir(sys.argv[1])
+        comm, u = MPI.COMM_WORLD, np.zeros((1, 4, 4))
+        with sbx.Run(comm, steps=5, compress="lossless", checkpoint_folder="out",
+                     checkpoint_copies=1, checkpoint_archive="archive",
+                     checkpoint_fingerprint="shot") as run:
+            run.protect_field("u", u, (2, 4, 4), ((comm.rank, 0, 0), u.shape))
+            run.no_test_steps()
+            run.solve(lambda n: np.add(u, 1, out=u))
+        if comm.rank == 0 and not os.path.exists("hung"):
+            open("hung", "w").close()
+            signal.pause()"""
+    result = sbx("supervise", "--stall-timeout", 4, "--", *MPIRUN, PYTHON, "-c", program, tmp_path,
+                 env={"PYTHONPATH": str(BUILD / "python")})
+    assert result.returncode == 0 and "outside a Run" in result.stderr, result.stderr
 
 
 @pytest.mark.parametrize("launcher", ["supervise", "run"])

@@ -40,4 +40,5 @@ This was a skim. It read the porters' lists of changed assertions, and searched 
 | A series that `before_steps` opens made the run start over inside that call | Needed. The start-over now follows the call. The test's program stores whichever step it is given |
 | The checker's fence spares a file that moves from `STORE/rescued` | Looser by that one path. The move comes before the claim, and the file must have been synced |
 | The `absentees` schedule lacks fewer members in its second start | Needed. The rule was narrowed, since the wider one passed over saves |
+| A job that drops its run over a blocked archive gave 0, and now 70 | Needed. A caught error no longer skips the test for 0 |
 | An early end's snapshot was tested from every 5 steps to 4, not from 4 to 5 | **Weaker, and mended.** It hid [a bug](bugs/early-end-kept-an-old-snapshot.md). Both directions are now tested |

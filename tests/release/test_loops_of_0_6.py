@@ -75,7 +75,7 @@ def test_an_unfinished_group_is_refused_with_its_way_on(stores: Path) -> None:
 
 def test_an_outer_run_gives_its_result_but_lacks_what_a_port_needs(tmp_path: Path) -> None:
     shutil.unpack_archive(HERE / "inner.tar.xz", tmp_path)
-    command = [PYTHON, HERE / "inner.py", tmp_path / "job"]
+    command: list[str | Path] = [PYTHON, HERE / "inner.py", tmp_path / "job"]
     for steps in "2", "3":
         assert "solved others" in mpirun([*command, steps, "series"], [1], 64).stderr
     assert mpirun([*command, "2", "inside"], [1]).stdout.split() == ["2.0"]

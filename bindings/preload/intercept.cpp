@@ -8,6 +8,7 @@
 #include "preload/communicators.hpp"
 #include "preload/fftw_pairs.hpp"
 #include "preload/next.hpp"
+#include "preload/other_mpi.hpp"
 #include "preload/routes.hpp"
 #include "preload/step.hpp"
 #include "sbx/error.hpp"
@@ -40,8 +41,19 @@ Settings agreed_settings() {
   std::exit(static_cast<int>(Exit::bad_input));
 }
 
-int after_init(int code) {
+// No rank knows the others here, so each says it.
+void refuse_if(const std::string& complaint) {
+  if (complaint.empty()) return;
+  fmt::print(stderr, "sbx preload: {}\n", complaint);
+  std::exit(static_cast<int>(Exit::bad_input));
+}
+
+template <class Native>
+int init(const Native& native) {
+  refuse_if(find_second_mpi());
+  const int code = native();
   if (code != MPI_SUCCESS || routes != nullptr) return code;
+  refuse_if(find_other_launcher());
   auto settings = agreed_settings();
   if (settings.compress == Compress::off) return code;
   if (settings.lossy()) fftw_pairs.emplace();
@@ -127,12 +139,12 @@ extern "C" {
 
 int PMPI_Init(int* argc, char*** argv) {
   SBX_NEXT(PMPI_Init);
-  return preload::after_init(next(argc, argv));
+  return preload::init([&] { return next(argc, argv); });
 }
 
 int PMPI_Init_thread(int* argc, char*** argv, int required, int* provided) {
   SBX_NEXT(PMPI_Init_thread);
-  return preload::after_init(next(argc, argv, required, provided));
+  return preload::init([&] { return next(argc, argv, required, provided); });
 }
 
 int PMPI_Finalize() {

@@ -14,7 +14,7 @@ Leaving such a call to MPI was not chosen: a step that sets a boundary to 1 woul
 A third of the field ended on wrong nodes, with exit code 0. Now each real call's vote also tells whether all ranks send only whole numbers, and MPI then makes it again. A field's scan ends at its first other value.
 A survey in a run with no folder was not chosen then, since its step may keep a clock. [It came later](node-numbers-got-noise.md). See `Takeover.IndicesThatComeToAFieldsPlaceGetNoNoise`.
 
-**What is left.** Indices beside other values need the survey, which takes one step. It misses those that are all 0 there, that depend on the state, or that have other places in other steps.
+**What is left.** Indices beside other values need the survey, which takes one step. It missed those that are all 0 there, that depend on the state, or that have other places in other steps, until [each chunk listed its whole numbers](indices-that-follow-the-state.md).
 
 **Test.** `Takeover.IndicesBesideAFieldsValuesArriveWholeAndTheFieldLossily`.
 

@@ -12,6 +12,7 @@
 #include "exchange/choice/price.hpp"
 #include "pulse/pulse.hpp"
 #include "verify/no_traps.hpp"
+#include "verify/on_test_state.hpp"
 
 namespace sbx::run {
 namespace {
@@ -94,7 +95,15 @@ template <class Call>
 auto Trial::call_solver(const Call& call) const {
   const NoTraps arithmetic(subject_.arithmetic);
   pulse::checking(name_of(subject_.progress->phase()), subject_.progress->test_steps());
-  return call();
+  const OnTestState calling;
+  try {
+    return call();
+  } catch (const Error&) {
+    throw;
+  } catch (...) {
+    OnTestState::explain_failure();
+    throw;
+  }
 }
 
 // After `previous = u`, the real `previous` would land in an array that the program knows as `u`.

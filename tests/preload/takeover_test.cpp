@@ -257,6 +257,63 @@ TEST_F(Takeover, IndicesBesideAFieldsValuesArriveWholeAndTheFieldLossily) {
   }
 }
 
+/// Sends a field of that amplitude, in which `count` of each block's values are indices. Their
+/// places and values follow the `state`. Returns how many arrived wrong, and the field's error.
+template <class T>
+std::pair<double, double> send_indices_beside_field(int count, int state, double amplitude) {
+  const auto is_index = [&](int i) { return (i + 37 * state) % kCount * 7 % kCount < count; };
+  const auto value = [&](int sender, int receiver, int i) {
+    const int index = (i + sender + state) % 3 == 0 ? 0 : 1'000'003 * state - 11 * i;
+    return static_cast<T>(is_index(i) ? index : amplitude * value_at(sender, receiver, i, state));
+  };
+  std::vector<T> from(std::int64_t{kCount} * size_of());
+  std::vector<T> to(from.size());
+  for (int i = 0; i < std::ssize(from); ++i) from[i] = value(rank_in(), i / kCount, i % kCount);
+  MPI_Datatype type = sizeof(T) == sizeof(float) ? MPI_FLOAT : MPI_DOUBLE;
+  MPI_Alltoall(from.data(), kCount, type, to.data(), kCount, type, MPI_COMM_WORLD);
+  double wrong = 0;
+  double error = 0;
+  for (int i = 0; i < std::ssize(to); ++i) {
+    const double miss = std::abs(to[i] - value(i / kCount, rank_in(), i % kCount));
+    (is_index(i % kCount) ? wrong : error) += miss;
+  }
+  return {sum_over_ranks(wrong), sum_over_ranks(error)};
+}
+
+TEST_F(Takeover, IndicesThatFollowTheStateArriveWholeBesideALossyField) {
+  learn([] {
+    send_indices_beside_field<float>(0, 0, 1);
+    send_indices_beside_field<double>(0, 0, 1);
+  });
+  for (const Use use : exchanger.uses()) allow(exchanger, use, 0.1);
+  int state = 0;
+  for (const int count : {1, 12, 300, 0, 12}) {
+    const Step in(exchanger);
+    ++state;
+    for (const auto& [wrong, error] : {send_indices_beside_field<float>(count, state, 100),
+                                       send_indices_beside_field<double>(count, state, 100)}) {
+      EXPECT_EQ(wrong, 0) << count;
+      EXPECT_GT(error, 0) << count;
+    }
+  }
+}
+
+TEST_F(Takeover, AFieldSoLargeThatItsValuesAreWholeShrinksAsASmallOneDoes) {
+  const auto bytes_at = [](double amplitude) {
+    Exchanger fresh(MPI_COMM_WORLD, {.compress = Compress::always});
+    for (int state = 0; state < 5; ++state) {
+      fresh.take_traffic();
+      fresh.step([&] { send_indices_beside_field<float>(0, state, amplitude); });
+      allow(fresh, fresh.uses()[0], kNoise * amplitude);
+    }
+    fresh.finish();
+    return sum_over_ranks(static_cast<double>(fresh.take_traffic().bytes_sent));
+  };
+  const double small = bytes_at(1);
+  for (const double amplitude : {0x1p10, 0x1p17, 0x1p20, 0x1p23, 0x1p30})
+    EXPECT_LT(bytes_at(amplitude), 1.05 * small) << amplitude;
+}
+
 TEST_F(Takeover, IndicesThatComeToAFieldsPlaceGetNoNoise) {
   learn([] { error_of(by_alltoall, 0); });
   Values indices(std::int64_t{kCount} * size_of());

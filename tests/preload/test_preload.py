@@ -1,6 +1,8 @@
 """Programs that know nothing of sbx, run under the preload library."""
 
 import re
+import shutil
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
@@ -169,3 +171,18 @@ def test_node_numbers_arrive_whole_under_a_block_tolerance(tmp_path: Path, kind:
 def test_calls_that_no_test_step_can_survey_get_no_block_tolerance(tmp_path: Path) -> None:
     command: Command = [PYTHON, "-c", PRELUDE + BESIDE_THE_FIELD, tmp_path, "float64", "untested"]
     assert "node numbers" in mpirun(command, (1, 1), 64, PRELOAD).stderr
+
+
+OTHER_MPI = "libmpich.so.12"
+
+
+@needs_open_mpi
+@pytest.mark.skipif(shutil.which("mpirun.mpich") is None, reason="it needs a second MPI")
+def test_a_program_or_a_launcher_of_another_mpi_is_refused() -> None:
+    program = f"import ctypes; ctypes.CDLL('{OTHER_MPI}'); from mpi4py import MPI"
+    assert "the program uses MPICH" in mpirun([PYTHON, "-c", program], (1,), 64, PRELOAD).stderr
+    ended = subprocess.run(["mpirun.mpich", "-n", "2", "env", "LD_PRELOAD=" + PRELOAD["LD_PRELOAD"],
+                            PYTHON, "-c", "from mpi4py import MPI"],
+                           capture_output=True, text=True, timeout=120)
+    assert ended.returncode != 0
+    assert "finds none of the launcher's 2 ranks" in ended.stderr

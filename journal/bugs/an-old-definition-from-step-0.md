@@ -9,4 +9,7 @@ No step is lost by that. A longer forecast was tried first, and covered only a s
 
 **Not built.** Changing the problem in place at step 0 would spare the refusal. The store's fingerprint would then not say which definition its steps have.
 
-**Tests.** `test_an_exact_start_takes_its_lossy_steps_again` and `test_that_form_never_takes_step_0_again`.
+**A false alarm.** The known issues then said that a new `--out` no longer goes on from such a run. It does, from the stopped runs of 0.1 to 0.6, by their stores or their archive.
+It begins at step 0 only if it asks for other snapshots, or repeats a finished run. Release 0.6 took that finished run again too, but with the old nodes.
+
+**Tests.** `test_a_new_folder_goes_on_from_a_stopped_run_with_nearest_nodes`, `test_an_exact_start_takes_its_lossy_steps_again` and `test_that_form_never_takes_step_0_again`.

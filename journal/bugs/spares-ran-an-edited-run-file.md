@@ -6,6 +6,18 @@
 
 **Fix.** The archive has a copy too. It is read and written by a thread that the job waits for 2 s at most, since an archive may hang.
 
-**What remains.** With no archive and no shared `--out`, nothing of such a job is left, and the spares begin as a new job would. The same holds if the edit names another archive.
+**With no archive and no shared `--out`,** or if the edit names another archive, no copy is left. But the launcher is: a restart needs a majority of the nodes, or the supervisor. So rank 0 leaves it a note, `COMMAND=DIGEST`, and a later start whose files have another digest is refused.
+Nodes repeat their last eight notes in every heartbeat, and send a new one at once. A spare hears of a view only by that gossip, so it has the notes before it starts a rank. A supervisor hears a rank on another host by its standard error.
 
-**Test.** `test_spares_with_disks_of_their_own_find_the_inputs_in_the_archive`.
+| Option | |
+| --- | --- |
+| Compare the file's time with the job's start | Clocks differ, and a spare's own copy may be older and another. Not built |
+| Have each node read the files that the command names | It does not know the tables, or what a script will write. Not built |
+| Send the whole copy to every member | The job would go on. But tables of many megabytes would share the heartbeats' links, on up to 1,000 machines, for a case that needs three mishaps at once. Not built |
+| **A digest in the gossip** | 33 bytes. Chosen |
+
+A node sees a note within a twentieth of `--timeout`. If all active machines are lost sooner than that after reading the files, it is as if they had not read them.
+
+The same reading found that rank 0 wrote the shared copies from its machine's own, which a host with no launcher lacks. So under `sbx supervise` they were empty if rank 0 ran elsewhere.
+
+**Tests.** `test_spares_with_disks_of_their_own_find_the_inputs_in_the_archive`, and `tests/launch/test_launch_notes.py`.

@@ -18,6 +18,13 @@ def test_a_removed_folder_of_0_5_gets_exact_positions(tmp_path: Path) -> None:
     assert "nearest" not in run(wave(tmp_path / "wave", 2)).stdout
 
 
+def test_a_new_folder_goes_on_from_a_stopped_run_with_nearest_nodes(tmp_path: Path) -> None:
+    shutil.unpack_archive(HERE / "0.5.tar.xz", tmp_path)
+    root = tmp_path / "wave"
+    result = run([root / "new" if word == root / "out" else word for word in wave(root, 2)])
+    assert "resuming from the checkpoint of step 60" in result.stderr and "nearest" in result.stdout
+
+
 def test_a_new_folder_goes_on_from_an_exact_run_of_0_3(tmp_path: Path) -> None:
     """That release took the first 100 steps of exact.toml."""
     shutil.unpack_archive(HERE.parent / "exact-0.3.tar.xz", tmp_path)

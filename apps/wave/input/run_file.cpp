@@ -17,6 +17,7 @@
 
 #include "file.hpp"
 #include "model/copies.hpp"
+#include "pulse/job_notes.hpp"
 
 namespace wave {
 namespace {
@@ -122,7 +123,30 @@ std::string digest_of(std::string_view text) {
   return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
 }
 
+/// What the launcher is told of a command: its files' digest, and at last `kFinished`.
+std::string note_of(const std::string& command, std::string_view state) {
+  return fmt::format("{}={}", command, state);
+}
+
+bool has_note(const std::string& start) {
+  return std::ranges::any_of(sbx::pulse::job_notes(),
+                             [&](const std::string& note) { return note.starts_with(start); });
+}
+
+/// Spares may find no copy. Then the files that they have read must be the job's.
+void hold_to_first_files(const JobInputs& inputs) {
+  const auto note = note_of(inputs.command, inputs.files);
+  if (has_note(note_of(inputs.command, "")) && !has_note(note)) throw inputs_have_changed();
+  sbx::pulse::leave_job_note(note);
+}
+
 }  // namespace
+
+sbx::Error inputs_have_changed() {
+  return bad_input(
+      "the run file or a table has changed since this job began, and the machines that kept them "
+      "are lost. Put them back, and give the command again");
+}
 
 // A copy has a line that names the job's command, one with the start that wrote it, and then a CBOR
 // list of the run file and its tables.
@@ -130,7 +154,7 @@ RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
                  const std::vector<std::string>& overrides) {
   const auto assignments = fmt::format("{}", fmt::join(overrides, " "));
   require_same_overrides(team, assignments);
-  const auto command =
+  const auto& command = command_ =
       digest_of(fmt::format("{}\n{}\n{}\n{}\n{}", variable("SBX_JOB"), fs::current_path().string(),
                             path.string(), out.string(), assignments));
   // The launcher keeps such files on this machine until the job ends.
@@ -145,7 +169,8 @@ RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
   }
   // Within one start, only a script gives the command again.
   const auto head = fmt::format("{}\n{}\n", command, variable("SBX_JOB_START"));
-  const bool is_scripts = team.max(copy == kFinished || copy.starts_with(head) ? 1 : 0) > 0;
+  const bool has_finished = copy == kFinished || has_note(note_of(command, kFinished));
+  const bool is_scripts = team.max(has_finished || copy.starts_with(head) ? 1 : 0) > 0;
   auto holder = static_cast<int>(team.max(copy.empty() || is_scripts ? -1 : team.rank()));
 
   std::string packed;
@@ -180,12 +205,19 @@ RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
   for (std::size_t i = 0; team.is_root() && i < tables.size(); ++i)
     tables[i]->bytes = std::make_shared<const std::string>(std::move(files.at(i + 1)));
   if (!packed.empty()) settings_.job_inputs = {command, digest_of(packed)};
-  write_copy(own_copy_, is_scripts ? std::string(kFinished) : head + packed);
+  team.agree([&] {
+    if (shared_copy_.empty()) return;
+    if (is_scripts) return sbx::pulse::leave_job_note(note_of(command, kFinished));
+    hold_to_first_files(settings_.job_inputs);
+  });
+  copy = is_scripts ? std::string(kFinished) : head + packed;
+  write_copy(own_copy_, copy);
+  if (!shared_copy_.empty()) to_share_ = std::move(copy);
 }
 
 void RunFile::note_begun() const {
-  if (shared_copy_.empty() || std::exchange(has_begun_, true)) return;
-  const auto copy = read_copy(own_copy_);
+  const auto copy = std::exchange(to_share_, {});
+  if (copy.empty()) return;
   write_copy(shared_copy_, copy);
   if (archived_copy_.empty()) return;
   with_patience([archived = archived_copy_, copy] {
@@ -196,6 +228,7 @@ void RunFile::note_begun() const {
 
 void RunFile::note_finished() const {
   write_copy(own_copy_, kFinished);
+  if (!shared_copy_.empty()) sbx::pulse::leave_job_note(note_of(command_, kFinished));
   std::error_code ignored;
   fs::remove(shared_copy_, ignored);
   if (archived_copy_.empty()) return;

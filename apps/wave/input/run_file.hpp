@@ -9,6 +9,9 @@
 
 namespace wave {
 
+/// The refusal of a restart that cannot get the files that its job began with.
+sbx::Error inputs_have_changed();
+
 /// The run file of one command, with its tables and its wavelet. A restart by one of sbx's
 /// launchers gets them as the job first read them. Every call is collective.
 class RunFile {
@@ -25,10 +28,11 @@ class RunFile {
 
  private:
   Settings settings_;
-  std::string own_copy_;       ///< Where the files are kept, on the first rank of each machine.
-  std::string shared_copy_;    ///< On the root.
-  std::string archived_copy_;  ///< On the root, since each machine may have its own `--out`.
-  mutable bool has_begun_ = false;
+  std::string own_copy_;          ///< Where the files are kept, on the first rank of each machine.
+  std::string shared_copy_;       ///< On the root.
+  std::string archived_copy_;     ///< On the root, since each machine may have its own `--out`.
+  std::string command_;           ///< A digest of the job's name and of the command.
+  mutable std::string to_share_;  ///< The root's copy, until `note_begun`.
 };
 
 }  // namespace wave

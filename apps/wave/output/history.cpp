@@ -8,6 +8,7 @@
 #include <random>
 #include <span>
 
+#include "input/run_file.hpp"
 #include "output/cbor.hpp"
 #include "output/energies.hpp"
 
@@ -45,9 +46,7 @@ sbx::Bytes History::checkpointed() {
     const auto saved = from_cbor(bytes);
     if (saved.value("command", "") == settings_.job_inputs.command &&
         saved.value("files", "") != settings_.job_inputs.files) {
-      throw bad_input(
-          "the run file or a table has changed since this job began, and the machines that kept "
-          "them are lost. Put them back, and give the command again");
+      throw inputs_have_changed();
     }
     saved.at("wall_s").get_to(earlier_wall_s_);
     saved.at("step_s").get_to(step_s_);

@@ -16,8 +16,9 @@ constexpr std::size_t kLongestLine = 4096;
 
 }  // namespace
 
-ErrorRelay::ErrorRelay(std::string line_start)
+ErrorRelay::ErrorRelay(std::string line_start, JobNotes& notes)
     : line_start_(std::move(line_start)),
+      notes_(notes),
       thread_([this](const std::stop_token& stop) { relay(stop); }) {}
 
 int ErrorRelay::finish() {
@@ -75,6 +76,8 @@ bool ErrorRelay::take(const std::string& line) {
         pulse::kUnnamedElsewhereWords, pulse::kArchivesNamedWords}) {
     if (words.starts_with(word)) words_.insert(word);
   }
+  if (words.starts_with(pulse::kNoteWords))
+    notes_.add(std::array{std::string(words.substr(pulse::kNoteWords.size()))});
   if (words.starts_with(pulse::kLeftMpiWords)) ++outside_mpi_;
   if (words.starts_with(pulse::kExitsWords)) --outside_mpi_;
   if (words.starts_with(pulse::kWorkingWords)) heard_work_ = true;

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "launch/os/files.hpp"
+#include "launch/ranks/job_notes.hpp"
 
 namespace sbx::launch {
 
@@ -14,7 +15,8 @@ namespace sbx::launch {
 /// state there: see `pulse::exit_line_start`.
 class ErrorRelay {
  public:
-  explicit ErrorRelay(std::string line_start);
+  /// It adds to `notes` from a thread of its own, until `finish`.
+  ErrorRelay(std::string line_start, JobNotes& notes);
   ErrorRelay(const ErrorRelay&) = delete;
   ErrorRelay& operator=(const ErrorRelay&) = delete;
   ~ErrorRelay() { finish(); }
@@ -64,6 +66,7 @@ class ErrorRelay {
   std::atomic<bool> has_store_to_test_ = false;
   Pipe pipe_;
   std::string line_start_;
+  JobNotes& notes_;
   std::string line_;
   std::map<std::string, int> codes_;  ///< The last of each rank.
   std::jthread thread_;

@@ -43,3 +43,10 @@ This was a skim. It read the porters' lists of changed assertions, and searched 
 | A job that drops its run over a blocked archive gave 0, and now 70 | Needed. A caught error no longer skips the test for 0 |
 | An early end's snapshot was tested from every 5 steps to 4, not from 4 to 5 | **Weaker, and mended.** It hid [a bug](bugs/early-end-kept-an-old-snapshot.md). Both directions are now tested |
 | A single run's `traces.sgy` had a sample at time 0, and now has the rows of `traces.npy` again | Needed, since [that shape is promised](segy-first-sample.md). The test of true times now reads a survey's gather, with the same limits |
+
+
+## Runs on threads
+
+`test_threads_side_by_side_each_hand_on_their_own` resumed its shots in another order with no declaration. That start cannot be told from [a stage whose shot was dropped](bugs/stale-later-stage.md#on-a-worker-thread). The test now expects the refusal, and then the same total under `SBX_INDEPENDENT_RUNS=1`. A resume in the same order on other ranks was added.
+
+`test_what_another_thread_reads_is_no_input` extended a run that a worker solves in the reader's `before_steps`. A body that used that run's field would have stayed stale, so this is now refused as on one thread. The old assertions hold for an independent reader, which still answers for what it is seen to read.

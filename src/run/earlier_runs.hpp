@@ -1,11 +1,11 @@
 // sbx cannot see what a body reads from memory or files. So a pass is taken to be made from every
-// run that had ended on its ranks before it. See journal/what-a-result-is-made-from.md.
+// run that had ended on its ranks before it, on any thread. See
+// journal/what-a-result-is-made-from.md.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 #include <string>
-#include <thread>
 #include <vector>
 
 #include "comm/communicator.hpp"
@@ -29,17 +29,14 @@ struct EndedRun {
   bool is_later = false;
   std::uint64_t noise = 0;  ///< A digest of this rank's last state, if it is lossy and unsaved.
   bool follows_a_change = false;  ///< See `Leeway`.
-  /// These two hold within its process. It numbers the runs as they are made.
+  /// Holds only within its process, which numbers the runs as they are made.
   std::int64_t number = 0;
-  std::thread::id thread = std::this_thread::get_id();
-  /// The run that asks may be working beside it, and then either can end first.
-  bool may_be_beside = false;
   /// It was made after the restore of the run that asks, and so may be part of that one's loop.
   bool may_be_inner = false;
   static auto fields(auto& s) {
     return std::tie(s.store, s.folder, s.run, s.allowed, s.outer_store, s.is_newer_than_0_5,
                     s.saves, s.has_steps_since_0_5, s.grows_by_windows, s.has_lost_frames,
-                    s.is_later, s.may_be_beside, s.may_be_inner);
+                    s.is_later, s.may_be_inner);
   }
 };
 

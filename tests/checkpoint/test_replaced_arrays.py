@@ -61,5 +61,10 @@ def test_what_another_thread_reads_is_no_input(tmp_path: Path) -> None:
             recall()
     with sbx.exit_on_error(), open_reader() as reader, ThreadPoolExecutor() as pool:
         solve(reader, lambda n: (pool.submit(read).result(), got.fill(1)))"""
+    assert "image 30;" in start(program, tmp_path, 10, 30, -1).stdout
+    assert "run.independent()" in start(program, tmp_path, 20, 30, -1, code=64).stderr
+    (tmp_path / "independent").mkdir()
+    # An independent run still answers for its inputs.
+    program = program.replace("    return run\n", "    return run.independent() or run\n")
     for steps in 10, 20:
-        assert "image 30;" in start(program, tmp_path, steps, 30, -1).stdout
+        assert "image 30;" in start(program, tmp_path / "independent", steps, 30, -1).stdout

@@ -13,7 +13,7 @@ SHOTS = """if True:
     comm, (out, *words) = MPI.COMM_WORLD, sys.argv[1:]
     rows = 6 // comm.size
 
-    def solve(name, strength, stack, u=None, before_steps=None):
+    def solve(name, strength, stack, u=None, before_steps=None, body=None):
         u = np.zeros((rows, 1, 4)) if u is None else u
         run = sbx.Run(comm, steps=10, progress=False, checkpoint_folder=f"{out}/{name}")
         run.protect_field("u", u, (6, 1, 4), ((comm.rank * rows, 0, 0), u.shape))
@@ -23,7 +23,8 @@ SHOTS = """if True:
         with run:
             run.solve(sources=lambda n: [strength], advance=lambda a: np.add(u, a[0], out=u),
                       energy=lambda: float(np.sum(u * u)), before_steps=before_steps,
-                      after_step=lambda n: np.add(stack, strength * (1 + comm.rank), out=stack))
+                      after_step=body or (
+                          lambda n: np.add(stack, strength * (1 + comm.rank), out=stack)))
 
     def on_a_thread(work):
         with ThreadPoolExecutor(1) as worker:
@@ -49,7 +50,8 @@ def test_a_stack_is_handed_from_thread_to_thread(tmp_path: Path) -> None:
     assert "other bytes in stack" in start(program, tmp_path, "2", "10", "100", code=64)
 
 
-def test_threads_side_by_side_each_hand_on_their_own(tmp_path: Path) -> None:
+def test_threads_side_by_side_each_hand_on_their_own(tmp_path: Path,
+                                                     monkeypatch: pytest.MonkeyPatch) -> None:
     program = """
     stacks, workers = np.zeros((2, 1)), [ThreadPoolExecutor(1), ThreadPoolExecutor(1)]
     with sbx.exit_on_error():
@@ -58,6 +60,10 @@ def test_threads_side_by_side_each_hand_on_their_own(tmp_path: Path) -> None:
     if comm.rank == 0:
         print(stacks.sum())"""
     assert start(program, tmp_path, "1", "2", "3", "4") == "100.0"
+    assert start(program, tmp_path, "1", "2", "3", "4", ranks=3) == "100.0"
+    # Up to its first run, this start is that of a stage whose shot was dropped.
+    assert "run.independent()" in start(program, tmp_path, "2", "1", "3", "4", code=64)
+    monkeypatch.setenv("SBX_INDEPENDENT_RUNS", "1")
     assert start(program, tmp_path, "2", "1", "3", "4", ranks=3) == "100.0"
 
 
@@ -80,3 +86,28 @@ def test_runs_that_overlap_share_neither_folder_nor_memory(shared: str, refusal:
     on_a_thread(lambda: solve("a", 1, stacks[0], u))"""
     told = start(program, tmp_path, shared)
     assert told.count(refusal) == 2 if refusal else not told
+
+
+STAGE = """
+    stack, image = np.zeros((2, 1))
+    with sbx.exit_on_error(), ThreadPoolExecutor(1) as shots, ThreadPoolExecutor(1) as stages:
+        for shot in words:
+            own = np.zeros(1)
+            shots.submit(solve, shot, int(shot), own).result()
+            stack += own
+        stages.submit(solve, "stage", 0, image, body=lambda n: np.add(image, stack, out=image)
+                      ).result()
+    if comm.rank == 0:
+        print(int(image[0]))"""
+
+
+def test_a_stage_on_a_worker_thread_is_refused_if_a_shot_is_left_out(tmp_path: Path) -> None:
+    assert start(STAGE, tmp_path, "1", "10") == "1100"
+    told = start(STAGE, tmp_path, "1", code=64)
+    assert "has left out" in told and "run.independent()" in told
+    assert start(STAGE, tmp_path, "1", "10") == "1100"
+
+
+def test_a_stage_on_a_worker_thread_starts_over_if_a_shot_is_added(tmp_path: Path) -> None:
+    assert start(STAGE, tmp_path, "1") == "100"
+    assert start(STAGE, tmp_path, "1", "10") == "1100"

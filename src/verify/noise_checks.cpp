@@ -309,10 +309,10 @@ void NoiseChecks::kick(Allotment::Shaped shaped) {
   allotment.inject(0);
 }
 
-void NoiseChecks::load_priced_errors(bool restored) {
+void NoiseChecks::load_priced_errors(bool restored, std::uint64_t seed) {
   const double price = findings_->item_unit;
   const double unit = price * findings_->report_unit;
-  const auto checkpoint = restored && unit > 0 ? checkpoint_error() : std::nullopt;
+  const auto checkpoint = restored && unit > 0 ? checkpoint_error(seed) : std::nullopt;
   if (unit > 0) trial_->subject().checkpointer->set_unit(unit);
   // Like the exchanges' noise, it is as much fainter as its price allows for a rise.
   const double share = checkpoint ? std::sqrt(std::min(findings_->item_unit / price, 1.0)) : 0;
@@ -326,7 +326,7 @@ void NoiseChecks::load_priced_errors(bool restored) {
   } else {
     // An exact start has no noise of its own to stand for what earlier starts left.
     trial_->load_rest();
-    trial_->add_probe(identity_->sizes, findings_->amplitude);
+    trial_->add_probe(identity_->sizes, findings_->amplitude, seed);
   }
 }
 
@@ -376,9 +376,9 @@ double NoiseChecks::round_trip(double allowed) {
   return stated;
 }
 
-double NoiseChecks::load_save_error(double allowed) {
+double NoiseChecks::load_save_error(double allowed, std::uint64_t seed) {
   trial_->load_rest();
-  trial_->add_probe(identity_->sizes, 1);
+  trial_->add_probe(identity_->sizes, 1, seed);
   const StateCopy probe = trial_->copy_state();
   const double stated = round_trip(allowed);
   probe.add_to_state(-1);
@@ -386,7 +386,7 @@ double NoiseChecks::load_save_error(double allowed) {
 }
 
 /// What a real save and restore do to the probe, scaled up to the probe's energy.
-std::optional<StateCopy> NoiseChecks::checkpoint_error() {
+std::optional<StateCopy> NoiseChecks::checkpoint_error(std::uint64_t seed) {
   double allowed = DBL_MAX;
   double stated = 0;
   double energy = 0;
@@ -394,7 +394,7 @@ std::optional<StateCopy> NoiseChecks::checkpoint_error() {
   // unit. So the error is lowered until it is as faint as a real checkpoint's.
   for (std::size_t attempt = 0; attempt == 0 || energy > 1e-5 * probe_energy(); ++attempt) {
     if (attempt == kMostDraws) return {};
-    stated = load_save_error(followed_.save_allowance = allowed);
+    stated = load_save_error(followed_.save_allowance = allowed, seed);
     energy = stated > 0 ? trial_->rough_energy() : 0;
     if (!(energy > 0) || !std::isfinite(energy)) return {};
     allowed = stated * (1e-7 * probe_energy() / energy);

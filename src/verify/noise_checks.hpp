@@ -59,8 +59,8 @@ class NoiseChecks {
   /// rough steps may have misled them.
   bool prove_prices();
   /// Leaves a step's noise in the state, and a checkpoint's error too if `restored`. By the costs,
-  /// they have the probe's energy together.
-  void load_priced_errors(bool restored);
+  /// they have the probe's energy together. Each `seed` names another checkpoint.
+  void load_priced_errors(bool restored, std::uint64_t seed = 1);
 
  private:
   /// The course of an error, against its energy at the start.
@@ -114,8 +114,8 @@ class NoiseChecks {
   void allow_for_luck();
   void scale_costs(double factor);
   /// Leaves what that does to the probe in the state.
-  double load_save_error(double allowed);
-  std::optional<StateCopy> checkpoint_error();
+  double load_save_error(double allowed, std::uint64_t seed = 1);
+  std::optional<StateCopy> checkpoint_error(std::uint64_t seed = 1);
   void load_errors(const std::optional<StateCopy>& checkpoint);
   [[nodiscard]] std::int64_t step_at(std::int64_t age) const;
   [[nodiscard]] bool fills_the_state() const;

@@ -99,3 +99,8 @@ def test_no_exchange_sets_the_mean_drifting() -> None:
     shares = json.loads(mpirun([PYTHON, "-m", "mpi4py", "-m", "tests.accuracy.mean_client"], (1, 1),
                                env={"PYTHONPATH": f"{BUILD}/python:{ROOT}"}).stdout)
     assert len(shares) == 4 and max(shares.values()) < 0.05, shares
+
+
+@pytest.mark.parametrize("seed", [1180, 2308, 4657])
+def test_a_drift_that_the_first_draw_of_the_audit_all_but_misses(seed: int) -> None:
+    mpirun([PYTHON, ROOT / "tests/accuracy/one_mode_search.py", str(seed), "1"], (1, 1))

@@ -1,6 +1,6 @@
 # The audit of the traces, where one mode has all the error
 
-**This is open.** A hostile search found 7 misses in 5,548 runs, and the aim was under one in a thousand.
+A hostile search found 7 misses in 5,548 runs, and the aim was under one in a thousand. The audit now draws again where it is in doubt.
 
 ## The problem
 
@@ -42,4 +42,33 @@ In the four whose errors I looked at, the body drifts one way for nearly the who
 | --- | --- |
 | `kLuck` from 4 to 16 where receivers are alike | My first guess. It caught one of the three misses that I tried, since the bound on a drift is mostly `kSlowLuck`'s |
 | `kSlowLuck` from 64 to 256 | It catches six of the seven. But of 37 sound runs that had needed one pass, 11 took two. `test_traces` and `test_acoustic` pass. It was chosen after three of these misses, and has met no fresh seeds and no workload, so it is not in |
-| A second draw, where a passing bound is mostly drift | Not built. A margin four times as wide only halves the tail of one Gaussian number, where a second draw squares it. Other runs would pay nothing. It needs a new format of the stored audit |
+| Draws that are not Gaussian | Not built. A mode sums thousands of values over hundreds of steps, so its amplitude is Gaussian whatever they are. An exact answer needs the step's transpose |
+| The real trace's own slow band | Not built for this. These runs have 80 to 600 steps, which is too few to tell a drift from the signal |
+| **More draws, where the first passes by no wide margin** | Chosen |
+
+## The rule
+
+A margin four times as wide only halves the tail of one Gaussian number, and it costs sound runs a second pass. So the wide margin only decides whether to draw again, and failing needs what it did before.
+The factors are on the mean of the draws so far.
+
+| After | It passes with these on the squares, the slow part, and the highest slow part | It fails unless it bears |
+| --- | --- | --- |
+| One draw | 16, 64, 256 | 4, 64, 0, as in 0.6 |
+| Two | 6, 64, 24 | 4, 32, 0 |
+| Three | 4, 32, 0 | The same |
+
+- A drift is the integral of a random walk. Its last value is one Gaussian number, but its *whole path* is seldom small: the odds fall as `exp(-c / share^(1/3))`. So the wide margin is on the highest stretch. That also holds where the schedule puts all the weight on a few ages.
+- The squares get a wider margin too, since seed 4657 is a body that swings, and has little slow part.
+- In the sum over all traces, the extra margin counts by the square of how alike the receivers are. A spread of receivers pays almost nothing.
+- I chose the numbers from those tails, before any run, and did not change them afterwards.
+- The age counts on through the draws, so the stored audit kept its format. A restart's error is drawn anew as well.
+
+My first version aimed a second pass as before, by the narrow margin. That pass then needed more draws, and failed on them: 2.8% of the runs ended exact, against 0.6%. It now aims by the wide one.
+
+## The result
+
+All seven seeds now take a second pass, or end exact. `test_traces` keeps three of them.
+
+| Build | Fresh seeds, from | Runs | Aimed | One pass | Two | Exact | Ended well, over the limit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The first version | 100000, 102000, 104000, 106000 | 1,797 | 1,127 | 185 | 1,563 | 49 | 0 |

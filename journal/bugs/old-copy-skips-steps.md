@@ -72,8 +72,22 @@ A model that tested this (archives) wrote that sound job, `copy_refused_for_a_st
 | **Refuse if the steps are known to have left files** | Chosen. A chain that needs none of them sets `SBX_ACCEPT_GAP=1` |
 
 A shared folder that is emptied looks like rank 0's own on a new machine, which is let through. So the manifest also says whether the folder was shared.
-A log in the folder counts as a file. A launcher's restart from its own job's checkpoint is still exempt.
+A log in the folder counts as a file. A launcher's restart from its own job's checkpoint is exempt only if no file is known.
 
-**A copy without its times** must now have the bytes of the last save, unless its original vouches for it. Before, only the bytes of an earlier save were refused. A file too large for a save to read stays unchecked.
+**A copy without its times** must now have the bytes of the last save, unless its original vouches for it. Before, only the bytes of an earlier save were refused. A file too large for a save to read needs the original too, and is refused without it.
+Reading such files at each save was the other way. It would read all of a run's output once more, while the next steps change it, to spare one `cp -a`.
+
+**A folder on each machine.** A lost machine took its files, and the job ended with 0. For rank 0's machine the log said so. For the others nothing did, since only rank 0's folder was listed.
+Now each machine looks at its own folder in each save, beside the pieces, and the manifest names those that have a written file. A start must find each such machine's note of that step in one of its folders, and that of the first machine in rank 0's.
+
+| Option | Verdict |
+| --- | --- |
+| Copy the files to other machines, as streams are | sbx cannot know when a file is whole, nor what a restart should do with one that is appended to. That is what a stream declares |
+| Take the steps again | The machines that are left would write their lines twice |
+| Refuse if the lost folder had any file | An input that was staged on each machine would end a job at its first loss |
+| **Refuse if it had a file that is no older than the run's first start there** | Chosen. The time is that of a note in the same folder, so no two clocks meet |
+
+The note says "step and machine", and any folder may hold it. So a user can copy a dead machine's folder to its spare. A shared folder costs no new round, nor does a run with no body.
+A machine whose disk fails in the very first save that would have found a file is not named. Its program's own writes have then failed too, or did so soon after.
 
 **Tests.** `tests/checkpoint/test_chains_of_folders.py`.

@@ -20,6 +20,13 @@ std::string stale_output_file(const Store& out);
 /// Makes a copy count as the folder where the list was made.
 void adopt_output_files(const Store& out, std::uint64_t nonce);
 
+/// Where each machine has its own folder: files that are there by now are not the steps'.
+void watch_for_writes(const Store& out, const std::string& machine);
+/// Whether the folder has a file that was written since then. If so, it notes the save's `step`.
+bool note_writes(const Store& out, const std::string& machine, std::int64_t step);
+/// The machines that have noted that step in this folder, or in one that it is a copy of.
+std::vector<std::string> writers_at(const Store& out, std::int64_t step);
+
 /// Where each machine has its own folder, only rank 0's gets marks. So the others note the `run`.
 void note_run(const Store& out, std::uint64_t run);
 bool has_noted_run(const Store& out, std::uint64_t run);

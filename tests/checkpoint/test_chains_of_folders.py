@@ -88,3 +88,70 @@ def test_a_copy_without_times_must_have_the_bytes_of_the_last_save(tmp_path: Pat
     (tmp_path / "torn/status").write_text("  7")  # No save has seen that.
     assert "lacks status" in start(program, tmp_path, "torn", 30, code=64).stderr
     assert "of step 20" in start(program, tmp_path, "whole", 30).stderr
+
+
+def test_a_copy_without_times_needs_its_original_for_a_file_that_no_save_read(
+        tmp_path: Path) -> None:
+    program = """
+    def write(n):
+        if comm.rank == 0:
+            with open(f"{words[0]}/large", "wb") as file:
+                file.write(f"{n:3}".encode())
+                file.truncate(17 << 20)
+    with sbx.exit_on_error(), open_run(words[0], compress="lossless") as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u), after_step=write, last_step=int(words[1]))"""
+    start(program, tmp_path, "out", 1)
+    for copy in "torn", "whole":
+        run(["cp", "-r", tmp_path / "out", tmp_path / copy])
+    with open(tmp_path / "torn/large", "r+b") as file:
+        file.write(b"  0")
+    assert "lacks large" in start(program, tmp_path, "torn", 3, code=64).stderr
+    assert "of step 1" in start(program, tmp_path, "whole", 3).stderr
+
+
+# A launcher's starts, of which the first is stopped. Takes the machines, the start's number, the
+# folder with {} for the machine, and the ranks that write a file in each step.
+RESTARTED = """
+    host = words[0][comm.rank]
+    os.environ.update(SBX_MACHINE=host, SBX_STORE=f"stores/{host}", SBX_FINGERPRINT="counter",
+                      SBX_JOB="job", SBX_JOB_START=words[1])
+    folder = words[2].format(host)
+    def write(n):
+        if str(comm.rank) in words[3]:
+            Path(folder, f"frame{n}").touch()
+        if n == 10:
+            os.kill(os.getpid(), signal.SIGUSR1)
+    with sbx.exit_on_error(), open_run(folder, compress="lossless") as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u), after_step=write)"""
+
+
+@pytest.mark.parametrize("writers, hosts, emptied, lacking", [
+    ("0", "bcd", "", "a"), ("2", "abd", "", "c"), ("2", "abcd", "c", "c"), ("2", "abc", "", ""),
+    ("none", "bcd", "", "")])
+def test_a_job_needs_the_machines_in_whose_own_folders_it_wrote(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, writers: str, hosts: str, emptied: str,
+        lacking: str) -> None:
+    def restart(hosts: str, number: int, code: int = 0) -> str:
+        return start(RESTARTED, tmp_path, hosts, number, "disks/{}/out", writers, code=code,
+                     machines=len(hosts)).stderr
+    for host in "abcd":
+        (tmp_path / f"disks/{host}/out").mkdir(parents=True)
+        (tmp_path / f"disks/{host}/out/model").touch()  # An input is no file of the steps.
+    saved = saved_step(restart("abcd", 1, code=75))
+    for host in emptied:
+        shutil.rmtree(tmp_path / f"disks/{host}/out")
+    if lacking:
+        assert f"wrote itself on {lacking} up to step {saved}" in restart(hosts, 2, code=64)
+        monkeypatch.setenv("SBX_ACCEPT_GAP", "1")
+    assert f"of step {saved}" in restart(hosts, 2)
+
+
+@pytest.mark.parametrize("writers, code", [("0", 64), ("none", 0)])
+def test_a_launchers_restart_notices_an_emptied_folder(tmp_path: Path, writers: str,
+                                                       code: int) -> None:
+    start(RESTARTED, tmp_path, "ab", 1, "out", writers, code=75, machines=2)
+    shutil.rmtree(tmp_path / "out")
+    said = start(RESTARTED, tmp_path, "ab", 2, "out", writers, code=code, machines=2).stderr
+    assert ("SBX_ACCEPT_GAP" if code else "checkpoint of step") in said

@@ -45,6 +45,11 @@ Task<> note_run_in_folders(Cluster& cluster);
 /// `noted` is this start's last save that the folder has taken. Returns what the folder has.
 Task<OwnFiles> note_reached(const Cluster& cluster, SetId save, std::optional<SetId>& noted);
 
+/// The machines that have their own folder, in which the program has written. Each notes the save's
+/// `step` there, or with none begins to watch. One whose disk fails counts if it did `earlier`.
+Task<std::vector<std::string>> find_writers(const Cluster& cluster, std::optional<std::int64_t> step,
+                                            std::vector<std::string> earlier);
+
 /// Refuses a folder that may lack files of the steps before `newest`, as an old backup does.
 /// See journal/bugs/old-copy-skips-steps.md.
 Task<> require_no_gap(const Cluster& cluster, const StoresFound& seen, SetId newest);

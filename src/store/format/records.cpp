@@ -79,6 +79,7 @@ std::uint32_t version_of(const Manifest& manifest) {
   const auto is_complex = [](const PieceSet& set) {
     return std::ranges::any_of(set.items, &Item::is_complex);
   };
+  if (!manifest.writers.empty()) return 9;
   if (manifest.own_files != OwnFiles::none_known) return 8;
   // Format 2 alone has the parts of series among its sets.
   if (!manifest.sets.empty() && manifest.state().pieces.size() >= kFewestPiecesInColumns &&
@@ -142,6 +143,7 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
     if (version >= 5) visit(record.alias);
     if (version >= 6) visit(record.summary.cut.partner_folders);
     if (version >= 8) visit(record.own_files);
+    if (version >= 9) visit(record.writers);
   }
 }
 

@@ -149,7 +149,7 @@ enum class OwnFiles : std::uint8_t {
 struct Manifest {
   static constexpr std::string_view kMagic = "SBXMANIF";
   static constexpr std::string_view kWhat = "manifest";
-  static constexpr std::uint32_t kLatest = 8;
+  static constexpr std::uint32_t kLatest = 9;
 
   std::string fingerprint;
   std::optional<SetId> parent;
@@ -166,6 +166,8 @@ struct Manifest {
   bool is_from_other_machines = false;        ///< Not stored: they now share the ranks otherwise.
   std::uint64_t alias = 0;                    ///< Of a branch of a run in turn. From format 5 on.
   OwnFiles own_files = OwnFiles::none_known;  ///< At this or an earlier save. From format 8 on.
+  /// The machines in whose own output folders the program had written. From format 9 on.
+  std::vector<std::string> writers;
 
   struct Part {
     SetId set;

@@ -117,6 +117,7 @@ RESTARTED = """
     os.environ.update(SBX_MACHINE=host, SBX_STORE=f"stores/{host}", SBX_FINGERPRINT="counter",
                       SBX_JOB="job", SBX_JOB_START=words[1])
     folder = words[2].format(host)
+    os.makedirs(folder, exist_ok=True)
     def write(n):
         if str(comm.rank) in words[3]:
             Path(folder, f"frame{n}").touch()

@@ -47,7 +47,8 @@ Task<OwnFiles> note_reached(const Cluster& cluster, SetId save, std::optional<Se
 
 /// The machines that have their own folder, in which the program has written. Each notes the save's
 /// `step` there, or with none begins to watch. One whose disk fails counts if it did `earlier`.
-Task<std::vector<std::string>> find_writers(const Cluster& cluster, std::optional<std::int64_t> step,
+Task<std::vector<std::string>> find_writers(const Cluster& cluster,
+                                            std::optional<std::int64_t> step,
                                             std::vector<std::string> earlier);
 
 /// Refuses a folder that may lack files of the steps before `newest`, as an old backup does.

@@ -203,8 +203,8 @@ PatternShape OutputPattern::keep(const Subject& subject) const {
   if (subject.comm->rank() == 0) values.assign(codes_.begin(), codes_.end());
   subject.checkpointer->keep(kept_row(kField, values, 0, std::ssize(codes_)));
   values.clear();
-  for (const auto& [sum, squares] : projections_) {
-    if (subject.comm->rank() == 0) values.insert(values.end(), {sum, squares});
+  for (const Projection& one : projections_) {
+    if (subject.comm->rank() == 0) values.insert(values.end(), {one.sum, one.squares});
   }
   subject.checkpointer->keep(kept_row(kSumsField, values, 0, 2 * std::ssize(codes_)));
   return shape_;

@@ -6,9 +6,9 @@
 namespace sbx::run {
 
 void sum_over_ranks(const comm::Communicator& comm, std::span<Projection> projections) {
-  comm.start_all_reduce(
-          std::span(reinterpret_cast<double*>(projections.data()), 2 * projections.size()), MPI_SUM)
-      .wait();
+  const std::span numbers(reinterpret_cast<double*>(projections.data()),
+                          projections.size_bytes() / sizeof(double));
+  comm.start_all_reduce(numbers, MPI_SUM).wait();
 }
 
 bool differ(double a, double b, double most) {

@@ -20,12 +20,13 @@ inline constexpr double kFloatShare = 1e-5;
 struct Projection {
   double sum = 0;
   double squares = 0;
+  double squares_with_energy = 0;  ///< The part of `squares` in arrays that are known to have any.
 
   void add(double weight, double value) {
     sum += weight * value;
     squares += value * value;
   }
-  static auto fields(auto& s) { return std::tie(s.sum, s.squares); }
+  static auto fields(auto& s) { return std::tie(s.sum, s.squares, s.squares_with_energy); }
 };
 
 /// What one source alone makes of a state at rest.

@@ -34,14 +34,18 @@ ADVANCE, STEP = "sources=sources, advance=advance", "step=lambda n: advance(sour
 ROCK, TISSUE = (2600, 5000, 10), (1000, 1500, 1e-4)
 
 
+def rod(solver: str, loudness: float, onset: int) -> str:
+    return (ROD.replace("SOLVER", solver).replace("LOUDNESS", str(loudness))
+            .replace("ONSET", str(onset)))
+
+
 @pytest.mark.parametrize("solver, medium, loudness, onset", [
     (ADVANCE, ROCK, 1, 0), (STEP, TISSUE, 1, 0), (ADVANCE, TISSUE, 1e-7, 0),
     (ADVANCE, ROCK, 1e-7, 5)], ids=["rock", "tissue", "faint", "faint_and_later"])
 def test_a_source_that_has_moved_is_seen_beside_another(
         solver: str, medium: tuple[float, ...], loudness: float, onset: int,
         tmp_path: Path) -> None:
-    program = (ROD.replace("SOLVER", solver).replace("LOUDNESS", str(loudness))
-               .replace("ONSET", str(onset)))
+    program = rod(solver, loudness, onset)
     start(program, tmp_path, 40, 40, *medium)
     assert "its sources" in start(program, tmp_path, 60, 50, *medium, code=64).stderr
     start(program, tmp_path, 60, 40, *medium)

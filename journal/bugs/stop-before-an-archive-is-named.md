@@ -33,3 +33,17 @@ So the program must speak first, by `assign_archives`, or the patience must cove
 Silence now gives 70. A job speaks by opening a run or by `assign_archives`, which with two empty paths says only that there is none. Ranks on other hosts tell a supervisor of both facts: that their store has such a run, and that the job has spoken.
 
 A longer wait was no fix, since a batch system ends it. The cost is a needless 70 for a program with no archive that resumes, works for over a minute before its first run, and is stopped just then.
+
+## A run that opens before the one that gets the archive
+
+Shots 1 and 2 were saved with no archive. The next job gave archives, and was stopped in shot 1. It gave 75, and shot 2 was only on the machines.
+
+| Which stored runs with no archive fail the test | Outcome |
+| --- | --- |
+| All, or all beside the job's folder | Not built. A trial in `out-test` would fail every stop of the real run in `out` |
+| Those of the same command | Not built. It is a changed command that brings the archive |
+| **Those beside a run that has just got its first archive** | Chosen. The store notes them, so the next job knows too. Their next start or `assign_archives` ends that |
+
+**The limit.** Take a store with a run B that has no archive, and a job that is stopped in a run A which is new, or has no archive either. One program would go on to open B with an archive. Another never opens B, which was a trial. Up to the stop both make the same calls on the same files, so they get the same code, and the second is promised 75. Only the program can tell them apart, by `assign_archives`. The manual says so.
+
+**Test.** `test_a_stop_minds_the_runs_beside_one_that_gets_its_archive_late`.

@@ -40,3 +40,5 @@ A team that is killed with its folder on its own disks leaves nothing that anoth
 A stop counts every ended, unarchived run that is noted beside its folders. A job array's neighbour leaves the same note as an earlier job of the same survey, so it may cost a needless 70, but only while an archive has failed.
 
 **Test.** `test_a_result_on_machines_with_no_ranks_counts`.
+
+**The limit.** A run is killed on machines that get no ranks in the next job, and its folder is on their own disks. That job has no process there and can read no byte that the run wrote, so its inputs are those of a job that no such run came before, which must give 75. The manual therefore says that under `mpirun` the code speaks only for machines with ranks.

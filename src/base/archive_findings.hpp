@@ -11,6 +11,9 @@
 
 namespace sbx::base {
 
+/// A finish, unlike a stop, passes over a killed run that needs machines outside the job.
+enum class TestFor : std::uint8_t { stop, finish };
+
 /// One machine's finding on one run.
 struct RunFinding {
   struct Start {

@@ -3,11 +3,15 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <array>
+#include <cerrno>
+#include <cstdarg>
 #include <cstdlib>
 #include <map>
 #include <mutex>
 #include <utility>
 
+#include "run/divert.hpp"
 #include "sbx/run.hpp"
 
 namespace sbx::run {
@@ -19,8 +23,14 @@ struct Complaints {
   pid_t process = 0;  ///< A forked child has none.
 };
 
-void fail_success(int status, void* context) {
-  const auto& complaints = *static_cast<const Complaints*>(context);
+/// Never destroyed, since it is needed at the exit.
+Complaints& all_complaints() {
+  static auto& complaints = *new Complaints;
+  return complaints;
+}
+
+void fail_success(int status) {
+  const Complaints& complaints = all_complaints();
   if (status != 0 || complaints.by_run.empty() || getpid() != complaints.process) return;
   const auto& [key, complaint] = *complaints.by_run.begin();
   fmt::print(stderr, "sbx: {}\n", complaint);
@@ -29,15 +39,67 @@ void fail_success(int status, void* context) {
   _exit(static_cast<int>(key.second));
 }
 
+template <auto Call>
+void exit_unless_complained(int status) {
+  fail_success(status);
+  Call(status);
+}
+
+/// The next program would know of no complaint.
+template <auto Call, class... Arguments>
+int exec_unless_complained(Arguments... arguments) {
+  fail_success(0);
+  return Call(arguments...);
+}
+
+/// For `execl`, `execlp` and, with an environment after the list, `execle`.
+template <auto Call, bool HasEnvironment>
+int exec_list_unless_complained(const char* file, char* first, ...) {  // NOLINT(cert-dcl50-cpp)
+  fail_success(0);
+  // A forked child must not allocate.
+  std::array<char*, 1024> words{first};
+  va_list list;
+  va_start(list, first);
+  std::size_t last = 0;
+  while (words[last] != nullptr && last + 1 < words.size()) words[++last] = va_arg(list, char*);
+  char** const environment = HasEnvironment ? va_arg(list, char**) : environ;
+  va_end(list);
+  if (words[last] == nullptr) return Call(file, words.data(), environment);
+  errno = E2BIG;
+  return -1;
+}
+
+/// These ways to end run no exit handler.
+void watch_other_endings() {
+  using Name = const char*;
+  using List = char* const*;
+  const auto divert = [](Name name, auto* call) {
+    divert_calls(name, reinterpret_cast<void*>(call));
+  };
+  divert("_exit", &exit_unless_complained<_exit>);
+  divert("_Exit", &exit_unless_complained<_exit>);
+  divert("quick_exit", &exit_unless_complained<quick_exit>);
+  divert("execv", &exec_unless_complained<execv, Name, List>);
+  divert("execvp", &exec_unless_complained<execvp, Name, List>);
+  divert("execve", &exec_unless_complained<execve, Name, List, List>);
+  divert("execvpe", &exec_unless_complained<execvpe, Name, List, List>);
+  divert("fexecve", &exec_unless_complained<fexecve, int, List, List>);
+  divert("execl", &exec_list_unless_complained<execve, false>);
+  divert("execlp", &exec_list_unless_complained<execvpe, false>);
+  divert("execle", &exec_list_unless_complained<execve, true>);
+}
+
 }  // namespace
 
 void complain_at_exit(const std::string& run, Exit exit, const std::string& complaint) {
-  static Complaints complaints;
+  Complaints& complaints = all_complaints();
   const std::scoped_lock lock(complaints.mutex);
   complaints.by_run.erase({run, exit});
   if (complaint.empty()) return;
   complaints.by_run[{run, exit}] = complaint;
-  if (std::exchange(complaints.process, getpid()) == 0) on_exit(fail_success, &complaints);
+  if (std::exchange(complaints.process, getpid()) != 0) return;
+  on_exit([](int status, void* /*unused*/) { fail_success(status); }, nullptr);
+  watch_other_endings();
 }
 
 }  // namespace sbx::run

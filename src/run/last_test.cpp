@@ -7,6 +7,7 @@
 #include "checkpoint/host/archives.hpp"
 #include "comm/communicator.hpp"
 #include "comm/request.hpp"
+#include "pulse/pulse.hpp"
 #include "run/ending.hpp"
 #include "run/exit_complaints.hpp"
 
@@ -25,7 +26,9 @@ void test_archives() {
   const auto lack = checkpoint::find_unarchived_at_end(MPI_COMM_WORLD, nap_until);
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  if (lack) complain(rank == 0 ? *lack : "");
+  if (!lack) return;
+  pulse::made_last_test(lack->empty());
+  complain(rank == 0 ? *lack : "");
 }
 
 }  // namespace
@@ -38,6 +41,8 @@ void test_archives_at_end(MPI_Comm comm) {
 }
 
 void complain_of_unarchived_result() {
+  // The nodes make the test if the ranks do not.
+  if (pulse::is_under_node()) return;
   if (const std::string lack = checkpoint::first_unarchived_result(); !lack.empty()) complain(lack);
 }
 

@@ -67,15 +67,38 @@ def test_a_teams_result_counts(tmp_path: Path) -> None:
     assert "second is not archived" in said
 
 
-def test_a_launcher_gives_70_too(tmp_path: Path) -> None:
+def on_nodes(root: Path, options: str, program: str, *words: str) -> Command:
     prelude = PRELUDE.replace('SBX_MACHINE=f"m{comm.rank}", SBX_STORE=f"stores/{comm.rank}",', "")
-    command: Command = [BUILD / "bin/sbx", *"run --machines 2 --ranks 2 --max-failures 1".split(),
-                        "--store", tmp_path / "stores", "--", PYTHON, "-c", prelude + SHOTS,
-                        tmp_path, "blocked"]
-    assert "blocked is not archived" in run(command, 70).stderr
+    return [BUILD / "bin/sbx", "run", *options.split(), "--store", root / "stores", "--", PYTHON,
+            "-c", prelude + program, root, *words]
+
+
+def test_a_launcher_gives_70_too_and_at_once(tmp_path: Path) -> None:
+    command = on_nodes(tmp_path, "--machines 2 --ranks 2", SHOTS, "blocked")
+    said = run(command, 70).stderr
+    assert "blocked is not archived" in said and "starting incarnation" not in said
     (tmp_path / "archives/blocked").unlink()
     run(command)
     assert archived_step(tmp_path, "archives/blocked") == 20
+
+
+def test_a_result_on_idle_members_counts_and_is_archived(tmp_path: Path) -> None:
+    run(on_nodes(tmp_path, "--machines 4 --ranks 4", TEAMS, "first", "second"))
+    shutil.rmtree(tmp_path / "archives/second")
+    (tmp_path / "archives/second").touch()
+    again = on_nodes(tmp_path, "--machines 2 --spares 2 --ranks 2", SHOTS, "first")
+    assert "second is not archived" in run(again, 70).stderr
+    (tmp_path / "archives/second").unlink()
+    run(again)
+    assert archived_step(tmp_path, "archives/second") == 20
+
+
+@pytest.mark.parametrize("ending", ["os._exit(0)", "os.execvp('true', ['true'])"])
+def test_an_ending_with_no_exit_handlers_gives_70_too(tmp_path: Path, ending: str) -> None:
+    program = f"{SHOTS}\n    MPI.Finalize()\n    {ending}"
+    assert "blocked is not archived" in start(program, tmp_path, "blocked", code=70).stderr
+    (tmp_path / "archives/blocked").unlink()
+    start(program, tmp_path, "blocked")
 
 
 def test_so_does_the_wave_solver(tmp_path: Path) -> None:
@@ -162,3 +185,31 @@ def test_an_error_that_the_program_catches_skips_no_test(tmp_path: Path) -> None
     start(SHOTS, tmp_path, "blocked", code=70)
     result = start(SHOTS + CAUGHT, tmp_path, "next", code=70)
     assert "caught" in result.stdout and "blocked is not archived" in result.stderr
+
+
+# Takes the archives' folder or "", the shot that is stopped, and the shots.
+LATE = """
+    archives, stopped, *shots = words
+    for shot in shots:
+        u[...] = 0
+        archive = dict(checkpoint_archive=f"{archives}/{shot}") if archives else {}
+        with sbx.exit_on_error(), open_run(shot, 10 ** 6, compress="lossless", **archive) as run:
+            run.protect_field("u", u, *where)
+            run.independent()
+            run.solve(**count(u), last_step=10 ** 6 if shot == stopped else 20,
+                      before_steps=lambda n: shot == stopped and os.kill(os.getpid(), signal.SIGUSR1))"""
+
+
+@pytest.mark.parametrize("way_out", ["opens", "declares"])
+def test_a_stop_minds_the_runs_beside_one_that_gets_its_archive_late(tmp_path: Path,
+                                                                     way_out: str) -> None:
+    start(LATE, tmp_path, "", "", "first", "second")
+    for _ in range(2):
+        said = start(LATE, tmp_path, "archives", "first", "first", "second", code=70).stderr
+        assert "second has no archive" in said
+    if way_out == "opens":
+        start(LATE, tmp_path, "archives", "first", "second", "first", code=75)
+        assert archived_step(tmp_path, "archives/second") == 20
+    else:
+        declares = "\n    sbx.assign_archives(comm, '', '')"
+        start(declares + LATE, tmp_path, "archives", "first", "first", code=75)

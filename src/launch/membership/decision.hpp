@@ -34,6 +34,8 @@ inline constexpr const char* kStoppedUnsaved =
     "stopped on request, perhaps before a new checkpoint was saved";
 inline constexpr const char* kStopFailed =
     "asked to stop, but the last step could not be saved or archived. Keep the machines' stores";
+inline constexpr const char* kEndedUnarchived =
+    "the program has finished, but a run is not archived. Keep the machines' stores";
 inline constexpr const char* kArchivesUnnamed =
     "a stored run has no archive, and the job has not said whether it gets one. To say so early, "
     "call assign_archives after MPI_Init, with two empty paths if the job gives none";

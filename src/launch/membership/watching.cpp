@@ -43,6 +43,7 @@ void Membership::observe(const PulseSample& sample) {
   Activity& activity = known_.activity;
   pulses_ = sample;
   copies_ = std::max(copies_, sample.copies);
+  has_archive_ |= sample.job_has_archive;
   if (sample.ending && !awaits_crashes()) activity.failing.insert(self_);
   // If sleep is the program's habit, then it shows on the proven machines too.
   const bool excused = stall_timer_.excuses(now_, sample) && known_.view.proven.contains(self_);

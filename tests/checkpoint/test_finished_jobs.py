@@ -197,7 +197,8 @@ LATE = """
             run.protect_field("u", u, *where)
             run.independent()
             run.solve(**count(u), last_step=10 ** 6 if shot == stopped else 20,
-                      before_steps=lambda n: shot == stopped and os.kill(os.getpid(), signal.SIGUSR1))"""
+                      before_steps=lambda n: shot == stopped and signal.raise_signal(
+                          signal.SIGUSR1))"""
 
 
 @pytest.mark.parametrize("way_out", ["opens", "declares"])

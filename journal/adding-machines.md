@@ -54,9 +54,7 @@ They know only each other. So each successor calls the listed machine of its pla
 ## What is left
 
 - A job that has lost its majority takes no newcomer. It needs a new `--members` list, as before.
-- A member that is away for longer than `--wait` can lose its place before the ranks open the run that needs it.
-- The count of copies is the most that any run wants. A run with fewer is less well guarded.
-- Wiped former members that no successor can reach in those three gaps still start a job.
+- A former holder's pieces, and wiped former members that no successor reaches, are the subject of [forgotten-starts.md](forgotten-starts.md).
 - Only the disks know who has joined. After a wipe the newcomers must be written into `--members`, as the refusals say.
 - A successor inherits its place's record as a suspect, and its probation if that was drained.
 - All gossip carries the list: about 35 bytes a successor, by count.

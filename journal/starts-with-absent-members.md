@@ -29,4 +29,4 @@ A first start's rule now also holds if all of these do:
 So the ranks find a save, in that store or the archive, and do not begin at step 0. A later job cannot be running: its majority would include two of those present.
 
 A later job may have been killed, and every present disk that knew it wiped or put back. Without the last condition, the simulation started past such a job where 0.6's rule refuses. With it, the absent are too few to hold a whole save of that job in two copies.
-They still can if the run was a team's, had more copies, or had shrunk round sick machines. The start then resumes from the archive. Wiping the remaining disks always had that effect.
+They still can if the run was a team's, had more copies, or had shrunk round sick machines. The archive now [refuses such a start](forgotten-starts.md).

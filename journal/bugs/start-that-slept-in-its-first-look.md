@@ -27,3 +27,5 @@ The test now counts a disk that was full before its first file, and still has no
 **The scenario fails again, for another reason.** The first guess was that a start forgets a pause between two of its looks. A change that kept the owners from the first look did not mend it, and was dropped.
 The first manifest is now read before any run exists: `find_stored_problem` reads it on machines whose `--out` has no claim. The trap held just those three of four. A job that is paused there has not looked at the stores as a start, so it counts as the later job.
 With one `--out` for all machines that read is skipped, and the scenario passed, also with 0.6. To mend it, the owner that this search saw must reach the claim.
+
+**That is mended too.** The search notes the owner of the output folder, and the run's claim finds it there. If another start has taken the folder since, and no launcher has voted, this one ends with 66. The scenario passes.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/host/first_sight.hpp"
 #include "checkpoint/host/machines.hpp"
 #include "checkpoint/protocol/fence.hpp"
 #include "pulse/pulse.hpp"
@@ -41,6 +42,7 @@ Session::Session(MPI_Comm comm, const Environment& environment)
   machines_ = comm_.all_reduce(std::ssize(gathered_), MPI_MAX);
   settings_.is_large = !settings_.has_archive && settings_.copies > 1 &&
                        machines_ >= std::max<std::int64_t>(environment.large_from, kGroupSize);
+  settings_.first_owner = FirstSight::take(environment.roots[Place::out]);
   if (comm_.rank() != 0) return;
   coordinator_ =
       std::make_unique<Coordinator>(host_, participant_, Placement(gathered_), settings_);

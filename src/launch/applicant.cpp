@@ -8,6 +8,8 @@
 #include "launch/net/address.hpp"
 #include "launch/net/network.hpp"
 #include "launch/os/process.hpp"
+#include "launch/store_service.hpp"
+#include "launch/vintage.hpp"
 #include "launch/vote_file.hpp"
 #include "sbx/error.hpp"
 
@@ -36,7 +38,9 @@ Place remembered_place(const NodeOptions& options) {
 }
 
 Place apply_for_place(const NodeOptions& options, Successors known) {
-  const Settings& settings = options.settings;
+  const std::vector<std::string>& listed = options.settings.members;
+  Settings settings = options.settings;  // With the address of each place's holder.
+  settings.members = known.addresses(listed);
   VoteFile file(options.store);
   // Its votes were a place's, and it has none now. If the write fails, the members tell it again.
   file.write({.member = kNobody,
@@ -44,29 +48,36 @@ Place apply_for_place(const NodeOptions& options, Successors known) {
               .self = options.address,
               .record = {.promised = std::max<Round>(file.found().record.promised, 1),
                          .successors = known},
-              .list = list_digest(settings.members)});
-  const Knock knock{options.address};
+              .list = list_digest(listed)});
+  const Knock knock{options.address, vintage_of(options.store) != kNoPieces};
   std::random_device random;
   std::optional<MemberId> place;
   Time heard = monotonic_now();
   bool has_said = false;
-  const auto receive = [&](MemberId /*from*/, const Message& message) {
-    const auto* offer = std::get_if<Offer>(&message);
-    if (offer == nullptr || place) return;
-    heard = monotonic_now();
-    place = offer->take(known, options.address, random());
-    if (!place && !std::exchange(has_said, true))
-      tell_user("in touch with the job; waiting for the place of a member that is gone");
-  };
-
   asio::io_context io{1};
   asio::signal_set signals{io, SIGINT, SIGTERM, SIGUSR1};
   bool is_signalled = false;
   signals.async_wait([&](std::error_code cancelled, int /*number*/) { is_signalled = !cancelled; });
-  Network network(io, settings, {kNobody, options.address, job_digest(settings)},
+  std::optional<Network> network;
+  StoreService service(
+      io, std::filesystem::absolute(options.store), {},
+      {[&](MemberId to, const Message& message) { network->send(to, message); }, {}});
+  const auto receive = [&](MemberId from, const Message& message) {
+    if (const auto* ask = std::get_if<pulse::FileAsk>(&message)) service.receive(from, *ask);
+    const auto* offer = std::get_if<Offer>(&message);
+    if (offer == nullptr || place) return;
+    heard = monotonic_now();
+    place = offer->take(known, options.address, random());
+    network->readdress(settings.members, known);
+    if (!place && !std::exchange(has_said, true))
+      tell_user("in touch with the job; waiting for the place of a member that is gone");
+  };
+  network.emplace(io, settings,
+                  Network::Identity{kNobody, options.address, job_digest(options.settings)},
                   find_interface(parse_address(options.address).host).ip,
                   derive({}, {std::as_bytes(std::span(options.secret))}),
-                  {receive, [](MemberId) {}, [](const std::string& text) { tell_user(text); }});
+                  Network::Handlers{receive, [](MemberId) {},
+                                    [](const std::string& text) { tell_user(text); }});
   for (std::size_t next = random(); !place;) {
     if (is_signalled) throw Error(Exit::halted, "stopped while waiting for a place in the job");
     if (monotonic_now() - heard > settings.patience) {
@@ -76,16 +87,16 @@ Place apply_for_place(const NodeOptions& options, Successors known) {
                               "the disks were wiped, write this node into --members on all",
                               seconds(settings.patience)));
     }
-    std::vector<std::string> members = known.addresses(settings.members);
+    const std::vector<std::string>& members = settings.members;
     if (!options.contact.empty() && std::ranges::count(members, options.contact) == 0)
-      network.send(options.contact, knock);
+      network->send(options.contact, knock);
     for (std::size_t i = 0; i < std::min(kKnocksPerHeartbeat, members.size()); ++i) {
       const std::string& member = members[next++ % members.size()];
-      if (member != options.address) network.send(member, knock);
+      if (member != options.address) network->send(member, knock);
     }
     io.run_for(settings.heartbeat());
   }
-  tell_user(fmt::format("taking the place that --members gives to {}", settings.members[*place]));
+  tell_user(fmt::format("taking the place that --members gives to {}", listed[*place]));
   return {place, std::move(known), true};
 }
 

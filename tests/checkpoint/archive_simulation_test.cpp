@@ -299,6 +299,74 @@ TEST(SlowArchive, IsNotWrittenBeforeALaunchersRestartHasRestored) {
             "");
 }
 
+/// Runs a job of `sbx node` on the plan's machines until it has saved twice, and leaves it running.
+Job& run_past_a_save(Archive& archive, Launch launch) {
+  archive.plan.settings.launch = std::move(launch);
+  archive.plan.settings.archive = "/archive";
+  ++archive.plan.settings.vote;
+  const int saves = std::exchange(archive.plan.saves, 40);
+  Job& job = archive.schedule.launch();
+  archive.plan.saves = saves;
+  archive.site.run_until([&] {
+    return job.over() || (job.newest() && newest_of(job).incarnation == job.incarnation());
+  });
+  return job;
+}
+
+TEST(ForgottenStart, WipedFormerMembersDoNotEndTheJobOfTheirSuccessors) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Archive archive(seed, 3, 3);
+    archive.plan.machines = {3, 4, 5};
+    run_past_a_save(archive, {"list", "first", 0}).kill();
+    Job& live = run_past_a_save(archive, {"list", "first", 3});
+    archive.plan.machines = {0, 1, 2};
+    archive.plan.settings.vote = 1;
+    archive.plan.settings.launch = {"list", "second", 0};
+    const Incarnation owner = archive.inventory().owner;
+    EXPECT_THAT(archive.schedule.run().failure(), HasSubstr("may still be running")) << seed;
+    EXPECT_EQ(archive.inventory().owner, owner);
+    archive.schedule.await(live);
+    EXPECT_TRUE(live.finished()) << live.failure();
+  }
+}
+
+TEST(ForgottenStart, SavesOnAbsentMembersAreGivenUpOnlyByTheOperator) {
+  enum class Then { refused, returns, new_list, forced, none_is_absent, same_job };
+  for (int seed = 0; seed < 24; ++seed) {
+    const auto then = Then(seed % 6);
+    Archive archive(seed, 2, 3);
+    Settings& settings = archive.plan.settings;
+    archive.plan.records_end = true;
+    settings.vote = 1;
+    settings.launch = {"list", "stopped"};
+    archive.plan.machines = {0, 1, 2, 3};
+    archive.plan.ranks = 4;
+    archive.schedule.run();
+    // Machine 0 sleeps through the next job, which is killed before it has archived its save.
+    archive.plan.machines = {2, 3};
+    Job& killed = run_past_a_save(archive, {"list", "killed"});
+    killed.kill();
+    archive.schedule.wipe(1);
+    archive.plan.machines = then == Then::returns ? std::vector{0, 2} : std::vector{0, 1};
+    archive.plan.saves = 0;
+    settings.vote = 3;
+    settings.launch = {then == Then::new_list ? "other" : "list",
+                       then == Then::same_job ? "killed" : "next"};
+    settings.absent_members = then == Then::none_is_absent ? 0 : 1;
+    settings.forced = then == Then::forced;
+    if (then != Then::returns) {
+      for (const int machine : {2, 3}) archive.schedule.judge().harmed(machine);
+    }
+    const Job& next = archive.schedule.run();
+    if (then == Then::refused) {
+      EXPECT_THAT(next.failure(), HasSubstr("may lie on the 1 members that are absent")) << seed;
+    } else {
+      ASSERT_EQ(next.failure(), "") << seed;
+      EXPECT_TRUE(then != Then::returns || newest_of(next) == newest_of(killed)) << seed;
+    }
+  }
+}
+
 TEST(Outage, ANewRunWaitsForAnArchiveThatMayHoldItsCheckpoint) {
   for (const bool has_out : {false, true}) {
     Archive archive(1);

@@ -7,7 +7,7 @@
 
 namespace sbx::launch {
 
-/// A place's last holder may have pieces that the run needs, and cannot bring them without a place.
+/// A place's last holder may have pieces that the run needs, and gets no ranks without a place.
 /// So a machine gets one only from ranks that step, or from a job that cannot start without it, and
 /// knows of its last save. Its own pieces count for nothing, since they may be old or another
 /// run's.
@@ -48,7 +48,31 @@ bool Membership::can_spare_the_missing() const {
   return missing < settings_.machines_for(known_.roll_call.copies);
 }
 
-Offer Membership::offer() const {
+/// No wait is long enough for every holder to return. So one that has lost its place still brings
+/// its pieces, as an idle member would.
+void Membership::ask_for_guest(const std::string& address) {
+  std::erase_if(guests_,
+                [&](const auto& guest) { return now_ - guest.second > settings_.timeout; });
+  guests_[address] = now_;
+  if (left_ || leaving() || !known_.running() || !known_.activity.misses_holders() ||
+      !disk_works() || asks_ >= kMostAsks ||
+      std::ranges::binary_search(known_.roll_call.guests, address)) {
+    return;
+  }
+  ++asks_;
+  report({.trouble = Trouble::missing_holders,
+          .cause = address + " has no place, and may hold pieces that the run needs"});
+}
+
+void Membership::list_guests() {
+  const bool lacks_pieces = known_.view.widened || known_.activity.misses_holders();
+  for (const auto& [address, heard] : guests_) {
+    if (lacks_pieces && now_ - heard <= settings_.timeout) known_.roll_call.add_guest(address);
+  }
+}
+
+Offer Membership::answer(const Knock& knock) {
+  if (knock.has_pieces) ask_for_guest(knock.address);
   Offer offer{known_.successors};
   if (!takes_newcomer()) return offer;
   const Time kept_for = can_spare_the_missing() ? Time{0} : settings_.patience;

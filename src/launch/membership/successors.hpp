@@ -40,6 +40,13 @@ class Successors {
   }
   [[nodiscard]] bool contains(MemberId place) const { return of(place).generation > 0; }
 
+  /// How often a place has changed hands.
+  [[nodiscard]] std::int64_t count() const {
+    std::int64_t sum = 0;
+    for (const Holder& holder : holders_) sum += holder.generation;
+    return sum;
+  }
+
   /// The place that the machine has claimed, if it still holds one.
   [[nodiscard]] std::optional<MemberId> place_of(const std::string& address) const {
     const auto found = std::ranges::find(holders_, address, &Holder::address);
@@ -96,8 +103,9 @@ class Successors {
 /// A machine with no place asks a member for one.
 struct Knock {
   std::string address{};
+  bool has_pieces = false;  ///< In its store, which it lets the job read meanwhile.
 
-  static auto fields(auto& self) { return std::tie(self.address); }
+  static auto fields(auto& self) { return std::tie(self.address, self.has_pieces); }
 };
 
 /// A member's answer to a knock, or to a node whose place has been taken.

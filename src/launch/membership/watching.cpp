@@ -18,8 +18,6 @@ constexpr int kProbesPerSample = 3;
 /// With more, a sweep would outlast the stall, and its new links would slow those that the ranks
 /// need.
 constexpr int kMostSweptMembers = 128;
-/// Each costs a restart, so a holder whose link comes and goes must not end the job.
-constexpr int kMostAsks = 8;
 /// However busy its ranks seem, a stop ends once they have neither stepped nor saved for this long.
 constexpr Time kStopDeadline = std::chrono::hours(1);
 

@@ -101,11 +101,14 @@ const std::string& Network::address_of(MemberId to) const {
   return to >= 0 ? settings_.members[to] : guests_[kNobody - 1 - to];
 }
 
-void Network::forget(MemberId member) {
-  outbound_.erase(member);
-  endpoints_.erase(member);
-  last_endpoints_.erase(member);
-  next_to_look_up_ = std::min(next_to_look_up_, member);
+void Network::readdress(std::vector<std::string>& members, const Successors& successors) {
+  for (const auto& [place, generation, address] : successors.list()) {
+    if (std::exchange(members[place], address) == address) continue;
+    outbound_.erase(place);
+    endpoints_.erase(place);
+    last_endpoints_.erase(place);
+    next_to_look_up_ = std::min(next_to_look_up_, place);
+  }
 }
 
 std::vector<MemberId> Network::unreached(std::vector<RemoteEnd> refused) {
@@ -255,7 +258,8 @@ void Network::read(Inbound& link, std::span<const std::byte> bytes) {
       Message message = decode_message(*frame, settings_.size());
       // Gossip and offers say themselves who holds the sender's place.
       const bool is_heard = *link.from == kNobody
-                                ? std::holds_alternative<Knock>(message)
+                                ? std::holds_alternative<Knock>(message) ||
+                                      std::holds_alternative<pulse::FileAnswer>(message)
                                 : std::holds_alternative<Gossip>(message) ||
                                       std::holds_alternative<Offer>(message) ||
                                       link.address == digest_of(address_of(*link.from));

@@ -38,8 +38,8 @@ class Network {
   void send(MemberId to, const Message& message);
   /// To a node that may have no place.
   void send(const std::string& address, const Message& message);
-  /// Call it when the member's address has changed in the settings.
-  void forget(MemberId member);
+  /// Writes the successors into `members`, which is the list of this network's settings.
+  void readdress(std::vector<std::string>& members, const Successors& successors);
   /// The members on other hosts to which a connection other than the nodes' own is stuck or was
   /// `refused`. One whose name has not been looked up yet is found by a later call.
   [[nodiscard]] std::vector<MemberId> unreached(std::vector<RemoteEnd> refused);

@@ -95,6 +95,7 @@ std::uint32_t version_of(const Manifest& manifest) {
 }
 
 std::uint32_t version_of(const Roster& roster) {
+  if (!roster.launch.list.empty()) return 6;
   if (!roster.archived_in.empty()) return 5;
   if (!roster.failed.steps.empty()) return 4;
   if (!roster.archive.empty()) return 3;
@@ -116,6 +117,7 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
     if (version >= 4) visit(record.failed.steps);
     if (version >= 5) visit(record.archived_in);
     if (version >= 5) visit(record.archived);
+    if (version >= 6) visit(record.launch);
   } else if constexpr (std::derived_from<Record, Reached>) {
     if (version >= 2) visit(record.versions);
     if (version >= 2) visit(record.born_ns);

@@ -222,11 +222,21 @@ struct FailedStarts {
   static auto fields(auto& s) { return std::tie(s.count, s.fruitless); }
 };
 
+/// The job of `sbx node` that has made a start.
+struct Launch {
+  std::string list{};  ///< A digest of its members. Empty under any other launcher.
+  std::string job{};
+  std::int64_t successions = 0;  ///< How often a place in that list had changed hands.
+
+  bool operator==(const Launch&) const = default;
+  static auto fields(auto& s) { return std::tie(s.list, s.job, s.successions); }
+};
+
 /// The machines of an incarnation, recorded before its first step.
 struct Roster {
   static constexpr std::string_view kMagic = "SBXROSTR";
   static constexpr std::string_view kWhat = "roster";
-  static constexpr std::uint32_t kLatest = 5;
+  static constexpr std::uint32_t kLatest = 6;
 
   Start start;
   /// The next start needs a majority of each group. The first is this incarnation's machines. Those
@@ -239,6 +249,7 @@ struct Roster {
   /// on.
   std::string archived_in{};
   SetId archived{};
+  Launch launch{};  ///< Of a run with an archive. From format 6 on.
 
   static auto fields(auto& s) { return std::tie(s.start, s.groups); }
 };

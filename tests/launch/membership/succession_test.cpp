@@ -48,6 +48,35 @@ TEST(Succession, HoldersKeepTheirPlacesForTheWaitWhileTheRanksAreInAnEarlierRun)
   }
 }
 
+TEST(Succession, AHolderThatHasLostItsPlaceStillBringsItsPieces) {
+  for (const int members : {5, 7, 40}) {
+    Running cluster(members, 2);
+    cluster.crash(1);
+    cluster.run_for(cluster.settings.patience + 10s);
+    cluster.program.needs = 1;
+    cluster.program.needs_at = cluster.step() + 100;
+    ASSERT_EQ(cluster.join(0), 1);
+    const std::size_t views = cluster.views().size();
+    // A later Run needs its pieces, and its knocks cost no restart before that.
+    for (int knock = 0; knock < 40; ++knock) {
+      cluster.knock(members, cluster.draw(members));
+      cluster.run_for(cluster.settings.heartbeat());
+    }
+    EXPECT_GT(cluster.step(), cluster.program.needs_at) << members;
+    EXPECT_EQ(cluster.views().size(), views + 1);
+  }
+}
+
+TEST(Succession, AFormerHoldersUselessPiecesCostOneRestart) {
+  Running cluster(5, 2);
+  cluster.program.needs = 6;
+  for (int knock = 0; knock < 100; ++knock) {
+    cluster.knock(5, cluster.draw(5));
+    cluster.run_for(cluster.settings.heartbeat());
+  }
+  EXPECT_EQ(cluster.views().size(), 2);
+}
+
 TEST(Succession, WipedFormerMembersHearOfTheirSuccessorsBeforeTheyVote) {
   for (const int members : {3, 5}) {
     Running cluster(members, 1);

@@ -7,8 +7,14 @@
 
 namespace wave {
 
-TailLines::TailLines(const Problem& problem, const Box& box, std::span<const double> c2_dt2)
+TailLines::TailLines(const Problem& problem, const Box& box, std::span<const double> c2_dt2,
+                     double least_force)
     : box_(box), has_image_(problem.free_surface) {
+  // It is far over the product of a stencil's weights, a coupling and a section's weight.
+  constexpr double kMostGain = 1e3;
+  const double least_speed_squared = std::ranges::min(c2_dt2) / (problem.dt_s * problem.dt_s);
+  silent_wavelet_ = least_force * problem.cell_volume() * least_speed_squared /
+                    (kMostGain * static_cast<double>(c2_dt2.size()));
   crossings_[0].resize(box.extent[1]);
   crossings_[1].resize(box.extent[0]);
   for (int axis = 0; axis < 3; ++axis) {
@@ -50,7 +56,8 @@ std::size_t TailLines::add_section(const Problem& problem, const Source& source,
 
 void TailLines::fire(std::span<const double> wavelets) {
   // Not by this box's sources alone, since a force of 0 can change the sign of a zero.
-  is_firing_ = !profiles_.empty() && std::ranges::any_of(wavelets, [](double w) { return w != 0; });
+  const auto is_silent = [this](double wavelet) { return std::abs(wavelet) <= silent_wavelet_; };
+  is_firing_ = !profiles_.empty() && !std::ranges::all_of(wavelets, is_silent);
   if (!is_firing_) return;
   std::ranges::fill(profiles_, 0);
   for (int axis = 0; axis < 3; ++axis) {

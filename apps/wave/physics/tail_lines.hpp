@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -17,30 +18,42 @@ class TailLines {
  public:
   /// No forces.
   TailLines() = default;
-  /// `c2_dt2` is at each source's nearest node.
-  TailLines(const Problem& problem, const Box& box, std::span<const double> c2_dt2);
+  /// `c2_dt2` is at each source's nearest node. A force under `least_force` rounds to 0.
+  TailLines(const Problem& problem, const Box& box, std::span<const double> c2_dt2,
+            double least_force);
 
   /// Sets the forces of a step, given each source's wavelet.
   void fire(std::span<const double> wavelets);
 
   /// Calls `visit(offset, force)` for the forces on `count` nodes from `first`, which must be whole
-  /// lines along z. A node's forces come in the same order on any boxes.
-  template <class Visit>
-  void for_each_force(std::int64_t first, std::int64_t count, Visit visit) const {
-    if (!is_firing_) return;
+  /// lines along z. A node's forces come in the same order on any boxes. Returns the sum of the
+  /// forces times the box's `field`.
+  template <class T, class Visit>
+  double work(std::int64_t first, std::int64_t count, const T* field, Visit visit) const {
+    if (!is_firing_) return 0;
     const auto depth = box_.extent[2];
+    double total = 0;
     for (auto line = first / depth; line < (first + count) / depth; ++line) {
+      const auto start = line * depth;
       const std::array place{line / box_.extent[1], line % box_.extent[1]};
       for (int axis = 0; axis < 2; ++axis) {
-        for (const auto& [profile, z, weight] : crossings_[axis][place[1 - axis]])
-          visit(line * depth + z, weight * profiles_[profile + place[axis]]);
+        const double* profiles = profiles_.data() + place[axis];
+        double sum = 0;
+        for (const auto [profile, z, weight] : crossings_[axis][place[1 - axis]]) {
+          const double force = weight * profiles[profile];
+          visit(start + z, force);
+          sum += field[start + z] * force;
+        }
+        total += sum;
       }
       for (auto [column, end] = columns_.equal_range(line); column != end; ++column) {
-        const auto [profile, top, weight] = column->second;
-        for (std::int64_t z = 0; z < depth; ++z)
-          visit(line * depth + z, weight * profiles_[profile + z]);
+        const double* profile = profiles_.data() + column->second.profile;
+        const double weight = column->second.weight;
+        for (std::int64_t z = 0; z < depth; ++z) visit(start + z, weight * profile[z]);
+        total += weight * std::transform_reduce(profile, profile + depth, field + start, 0.0);
       }
     }
+    return total;
   }
 
  private:
@@ -64,6 +77,9 @@ class TailLines {
 
   Box box_{};
   bool has_image_ = false;  ///< Beyond a free surface.
+  /// Wavelets up to this size give only forces that round to 0. A Ricker wavelet falls under it
+  /// long before it is 0 in `double`.
+  double silent_wavelet_ = 0;
   bool is_firing_ = false;
   /// By axis: the far coupling, for distances from minus to plus one period.
   std::array<std::vector<double>, 3> coupling_;

@@ -44,6 +44,8 @@ Shots 1 and 2 were saved with no archive. The next job gave archives, and was st
 | Those of the same command | Not built. It is a changed command that brings the archive |
 | **Those beside a run that has just got its first archive** | Chosen. The store notes them, so the next job knows too. Their next start or `assign_archives` ends that |
 
+The first version failed exit code 0 too, and with it a sound job that gave one of two shots an archive. A job that has finished has opened all that it meant to, so only a stop counts the notes.
+
 **The limit.** Take a store with a run B that has no archive, and a job that is stopped in a run A which is new, or has no archive either. One program would go on to open B with an archive. Another never opens B, which was a trial. Up to the stop both make the same calls on the same files, so they get the same code, and the second is promised 75. Only the program can tell them apart, by `assign_archives`. The manual says so.
 
 **Test.** `test_a_stop_minds_the_runs_beside_one_that_gets_its_archive_late`.

@@ -247,6 +247,20 @@ TEST(Interval, SavesDearChecksAtOnceAndThenByTheStartsAge) {
   }
 }
 
+TEST(Interval, ACalmRunGoesByItsMachines) {
+  const auto interval_s = [](std::int64_t machines, std::vector<std::int64_t> failures) {
+    Interval interval(600, std::ssize(failures), 0, failures);
+    interval.note_machines(machines);
+    interval.note_first_step(failures.empty() ? 150 : 10, !failures.empty());
+    interval.note_pause(5);
+    return interval.after_s(50, 0, {250, 10, 10});
+  };
+  EXPECT_EQ(interval_s(16, {}), 600);
+  EXPECT_NEAR(interval_s(1000, {}), std::sqrt(2 * 5 * 1200), 1e-9);
+  EXPECT_EQ(interval_s(16, {200}), 600);
+  EXPECT_NEAR(interval_s(128, {200}), std::sqrt(2 * 5 * 250), 1e-9);
+}
+
 TEST(Interval, IsASecondAtMostAfterAStartThatSavedNothing) {
   for (std::size_t failures = 1; failures <= 8; ++failures) {
     const Interval interval(600, static_cast<std::int64_t>(failures), 1,

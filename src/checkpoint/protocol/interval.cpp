@@ -17,6 +17,10 @@ constexpr std::size_t kKeptFailures = 8;
 constexpr double kLeastSaveSteps = 4;
 /// Checks that take this long are those of a large job, which fails more often.
 constexpr double kDearChecks_s = 30;
+/// Until a run has failed, each machine is taken to fail once in twelve days.
+constexpr double kLifeOfMachine_s = 1e6;
+/// On so many, even one failure says that more will come.
+constexpr std::int64_t kManyMachines = 64;
 
 }  // namespace
 
@@ -34,11 +38,12 @@ Interval::Interval(double every_s, std::int64_t failures, std::int64_t fruitless
                                 -static_cast<int>(std::min(fruitless, kMostHalvings)))
                    : kNever),
       was_fruitless_(fruitless > 0),
+      has_failed_(failures > 0 || !failure_steps.empty()),
       failure_steps_(std::move(failure_steps)) {}
 
 double Interval::after_s(double age_s, double longest_save_s, const StepRate& rate) const {
   double wanted_s = std::max(first_s_, age_s / 2);
-  if (failure_steps_.size() > 1 && rate.timed_steps > 0 && longest_s_ < kNever) {
+  if (failure_steps_.size() > (machines_ >= kManyMachines ? 0 : 1) && rate.timed_steps > 0 && longest_s_ < kNever) {
     wanted_s = std::min(by_youngs_rule_s(rate), was_fruitless_ ? wanted_s : kNever);
   } else if (checks_s_ >= kDearChecks_s && longest_s_ < kNever) {
     wanted_s = std::min(wanted_s, after_dear_checks_s(age_s, rate));
@@ -57,9 +62,12 @@ double Interval::by_youngs_rule_s(const StepRate& rate) const {
   return std::max(std::sqrt(2 * save_cost_s(rate) * between_s), kFirst_s / failures);
 }
 
-// All that is known of the time between failures is that this start has lasted so long.
+// After a failure, all that is known of the time to the next is that this start has lasted so long.
 double Interval::after_dear_checks_s(double age_s, const StepRate& rate) const {
-  const double wanted_s = std::sqrt(2 * save_cost_s(rate) * (checks_s_ + std::max(age_s, 0.0)));
+  const bool is_calm = machines_ > 0 && !has_failed_;
+  const double between_s = checks_s_ + std::max(age_s, 0.0) +
+                           (is_calm ? kLifeOfMachine_s / static_cast<double>(machines_) : 0);
+  const double wanted_s = std::sqrt(2 * save_cost_s(rate) * between_s);
   if (age_s >= 0) return wanted_s;
   return are_checks_saved_ ? checks_s_ + std::max(wanted_s, kFirst_s) : 0;
 }

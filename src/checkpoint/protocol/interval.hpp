@@ -18,7 +18,7 @@ struct StepRate {
 /// The time from one save to the next: Young's `sqrt(2 C M)`, for a save's cost `C` and the mean
 /// time `M` between the run's failures, and never more than the user's. While failures have come
 /// but give no rate, a start saves early, and then each time it has grown half as old again. Dear
-/// checks are saved at once, and the start's own age then stands for `M`. See
+/// checks are saved at once, and `M` then goes by the number of machines, or after a failure by the start's own age. See
 /// journal/youngs-rule.md.
 class Interval {
  public:
@@ -31,7 +31,8 @@ class Interval {
     checks_s_ = checks_s;
     are_checks_saved_ = found;
   }
-  /// A save has held the steps up for so long.
+  void note_machines(std::int64_t machines) { machines_ = machines; }
+  /// A save and its checks have held the steps up for so long.
   void note_pause(double pause_s) { pause_s_ = pause_s; }
   /// After a save that began `age_s` after the first step. That is negative before this start's
   /// first save. The result may be infinite.
@@ -45,7 +46,9 @@ class Interval {
   double longest_s_;
   double first_s_;
   bool was_fruitless_;
+  bool has_failed_;
   std::vector<std::int64_t> failure_steps_;
+  std::int64_t machines_ = 0;
   double pause_s_ = 0;
   double checks_s_ = 0;
   bool are_checks_saved_ = false;

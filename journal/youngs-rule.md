@@ -53,3 +53,26 @@ Quick starts keep the user's interval: theirs are small jobs, which seldom fail.
 One real job, with four machines in network namespaces, no spare and an interval of 600 s, had a machine cut off six times for 7 s. It was taken back after the first time, and lost again 9 s later.
 That second failure cost the steps since the return, since one failure changes nothing. The run made 15 saves in all and ended in 269 s, with a state error of 8.4e-4.
 A failure before the first save has no step, and is not counted in the rate. `Interval.TakingAMachineBackForgetsNoFailure` drives the real protocol through a return.
+
+## A calm run, since 0.7
+
+On 128 machines a run with no failure made nine saves where four were asked for, and a user on a few machines got 13 for 3. Both had checks of over 30 s, so the start's own age stood for `M`.
+That says that a failure is due after two minutes, on any number of machines and with no evidence.
+
+| `M` before any failure | 16 machines | 128 | 1,000 | Verdict |
+| --- | --- | --- | --- | --- |
+| The start's age, as in 0.6 | 45 s | 45 s | 45 s | Slow checks say little of a machine's life |
+| Endless | 600 s | 600 s | 600 s | On 1,000 machines the first failure would often take ten minutes of steps |
+| **That age, plus twelve days over the machines** | 600 s | 283 s | 110 s | Chosen |
+
+Those are the intervals by the formula, for saves of 5 s at an age of 200 s. Twelve days is a guess, and the interval goes by its root. The first save after dear checks still comes at once.
+On 64 machines or more, one failure now gives a rate. A warm restart has no dear checks, and would else have gone back to the user's interval until the second.
+
+`C` was only the time of the coding, which is a third of a save's pause. It now has the checks before it too.
+
+**Why a save took 11 to 20 s** on 128 machines, where a piece needs 0.4 s of link. On four ranks, the log of one save has 1.69 of its 1.85 s between the first copy and the second, which is 32 steps.
+So it is the pacing, and not the rounds: copies were spread over a quarter of the interval, there 25 steps of 0.4 s. A failure in that time loses the save.
+They are now spread over a twelfth. From an interval of 384 steps on that changes nothing, since 32 steps were the most. The rounds on many machines were not counted.
+
+**Time in steps that count,** with a loss every `M` seconds, is about `1 - (R + L) / M - sqrt(2 C / M)`, for a restart `R` and a time `L` from a save's step until it is saved.
+For 80% at 210 s with a restart of 20 s and `L` of 3 s, a save may cost only 0.9 s. That is arithmetic, and no job has shown it.

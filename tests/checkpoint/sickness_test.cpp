@@ -248,7 +248,7 @@ TEST(Interval, SavesDearChecksAtOnceAndThenByTheStartsAge) {
 }
 
 TEST(Interval, ACalmRunGoesByItsMachines) {
-  const auto interval_s = [](std::int64_t machines, std::vector<std::int64_t> failures) {
+  const auto interval_s = [](std::int64_t machines, const std::vector<std::int64_t>& failures) {
     Interval interval(600, std::ssize(failures), 0, failures);
     interval.note_machines(machines);
     interval.note_first_step(failures.empty() ? 150 : 10, !failures.empty());

@@ -65,7 +65,7 @@ const PHASES = [
   ["looks", "looks", ORANGE], ["saves", "checkpoints", GREEN], ["audit", "audit of the traces", ORANGE],
   ["verdict", "verdict", ORANGE], ["finish", "last save", GREEN], ["restarts", "stops and restarts", RED],
 ];
-const NO_BOUND = "has no bound on its error, since it has taken steps with a block_tolerance.";
+const NO_BOUND = "has no bound on its error, since it has taken steps with a block_tolerance, or with compress = round_off.";
 
 const secondsIn = (some, phase) => total(some, (run) => run.timing?.phases[phase]);
 const isUnbounded = (run = data) => run.summary?.unbounded || run.summary?.verdict === "unbounded";

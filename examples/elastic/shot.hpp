@@ -57,7 +57,8 @@ inline sbx::Options options_of(const Arguments& arguments, const std::string& fo
   return {.tolerance = arguments.number("tolerance"),
           .steps = arguments.whole("steps"),
           .compress = arguments.choice<sbx::Compress>(
-              "compress", {{"auto", automatic}, {"always", always}, {"off", off}}),
+              "compress",
+              {{"auto", automatic}, {"always", always}, {"off", off}, {"round_off", round_off}}),
           .checkpoint = {.folder = folder,
                          .every_steps = arguments.whole("save"),
                          .archive = arguments.text("archive")},

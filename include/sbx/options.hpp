@@ -13,6 +13,10 @@ enum class Compress {
   always,     ///< Every block between ranks. Two such runs give identical bits.
   lossless,   ///< Bit-exact, checkpoints included.
   off,        ///< Raw, checkpoints included.
+  /// Between machines, each smooth float operator of `Fft` and `Derivatives` stays within twice its
+  /// own round-off. It suits any solver and takes no test steps, but THE WHOLE RUN HAS NO BOUND,
+  /// so `automatic` never chooses it. See docs/round-off.md.
+  round_off,
 };
 
 struct CheckpointOptions {

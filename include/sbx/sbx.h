@@ -68,7 +68,8 @@ typedef enum sbx_compress {
   SBX_COMPRESS_AUTO,     /* Between machines, where that is faster than raw. */
   SBX_COMPRESS_ALWAYS,   /* Every block between ranks. Two such runs give identical bits. */
   SBX_COMPRESS_LOSSLESS, /* Bit-exact, checkpoints included. */
-  SBX_COMPRESS_OFF       /* Raw, checkpoints included. */
+  SBX_COMPRESS_OFF,      /* Raw, checkpoints included. */
+  SBX_COMPRESS_ROUND_OFF /* Operators keep twice their round-off. No bound on the run. */
 } sbx_compress;
 
 /* The same on every rank, except for `memory_bytes`. Start from `sbx_default_options()`. */

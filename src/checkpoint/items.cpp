@@ -306,18 +306,21 @@ std::vector<double> Items::floors() const {
   return floors;
 }
 
+double Items::energy_floor(std::span<const double> floors) const {
+  double sum = 0;
+  for (std::size_t i = 0; i < items_.size(); ++i) sum += is_charged(items_[i]) ? floors[i] : 0;
+  return sum;
+}
+
 std::vector<double> Items::limits(std::span<const double> floors, double error_energy) const {
   const auto is_lossy = [&](std::size_t i) {
     return !exact_ && !exact_names_.contains(wants_.items[i].name);
   };
-  double energy_floor = 0;
   int payers = 0;
-  for (std::size_t i = 0; i < items_.size(); ++i) {
-    if (!is_charged(items_[i])) continue;
-    energy_floor += floors[i];
-    payers += is_lossy(i) ? 1 : 0;
-  }
-  const double allowed = std::min(error_energy / unit_, codec::error_that_keeps(energy_floor));
+  for (std::size_t i = 0; i < items_.size(); ++i)
+    payers += is_charged(items_[i]) && is_lossy(i) ? 1 : 0;
+  const double allowed =
+      std::min(error_energy / unit_, codec::error_that_keeps(energy_floor(floors)));
 
   std::vector<double> limits(items_.size());
   for (std::size_t i = 0; i < items_.size(); ++i) {

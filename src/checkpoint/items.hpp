@@ -65,6 +65,8 @@ class Items {
   /// For each item, a lower bound on its energy or squared norm; NaN if a value is not finite.
   /// Add them up over the ranks.
   std::vector<double> floors() const;
+  /// Their sum over the items whose error the run pays for.
+  double energy_floor(std::span<const double> floors) const;
   /// Codes straight from the client's memory, so no raw copy is ever held. `floors` are the sums.
   /// `error_energy`, and the errors in the result, are in the client's units. With none, all
   /// items are exact, whatever their own bounds.

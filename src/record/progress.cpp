@@ -161,6 +161,14 @@ void Progress::print(const Outlook& outlook) {
     write(fmt::format("auto leaves the exchanges raw for now, since {}\n", outlook.why_raw));
   const Statistics& totals = outlook.statistics;
   const Workload& work = outlook.work;
+  if (const auto proof_s = sheet_.seconds_of_costly_proof(work);
+      proof_s && outlook.could_go_at_round_off && !std::exchange(has_named_round_off_, true)) {
+    write(
+        fmt::format("proving this run's bound will take about {}. In a new run, compress = "
+                    "round_off would save up to that: it "
+                    "bounds each operator's error, and not the run's\n",
+                    base::clock_text(*proof_s)));
+  }
   const double ratio = totals.bytes_sent > 0 ? static_cast<double>(totals.bytes_raw) /
                                                    static_cast<double>(totals.bytes_sent)
                                              : 1;

@@ -18,9 +18,10 @@ namespace sbx::run {
 /// The run as rank 0 knows it at any moment, also among test steps.
 struct Outlook {
   Workload work{};
-  std::int64_t step = 0;       ///< With those of the passes that were given up.
-  double link_s_per_byte = 0;  ///< For all ranks together. 0 if nothing crosses machines.
-  std::string why_raw{};       ///< If that is `Compress::automatic`'s choice.
+  std::int64_t step = 0;               ///< With those of the passes that were given up.
+  double link_s_per_byte = 0;          ///< For all ranks together. 0 if nothing crosses machines.
+  std::string why_raw{};               ///< If that is `Compress::automatic`'s choice.
+  bool could_go_at_round_off = false;  ///< It has an operator that would then shrink too.
   Statistics statistics{};
 };
 
@@ -94,6 +95,7 @@ class Progress : public Observer {
   std::int64_t timed_steps_ = 0;
   double shown_step_s_ = 0;
   bool has_said_why_raw_ = false;
+  bool has_named_round_off_ = false;
   std::vector<std::array<double, 7>> points_;
 };
 

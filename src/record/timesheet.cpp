@@ -100,4 +100,15 @@ std::optional<double> Timesheet::seconds_left(const Workload& work) const {
                      : rest_of(Phase::verdict, kStepsOfABalance, dear_step_s()));
 }
 
+std::optional<double> Timesheet::seconds_of_costly_proof(const Workload& work) const {
+  constexpr double kLeastShare = 0.2;
+  constexpr double kLeast_s = 5;
+  Workload unproved = work;
+  unproved.is_lossy = false;
+  const auto with = seconds_left(work);
+  if (!with || !has_timed_steps() || phase_ >= Phase::audit) return {};
+  const double proof_s = *with - seconds_left(unproved).value();
+  return proof_s >= std::max(kLeastShare * *with, kLeast_s) ? std::optional(proof_s) : std::nullopt;
+}
+
 }  // namespace sbx::run

@@ -47,6 +47,8 @@ class Timesheet {
   [[nodiscard]] bool has_timed_steps() const { return steps_ > 1; }
   /// Nothing before any step, and for a loop that has passed its last.
   [[nodiscard]] std::optional<double> seconds_left(const Workload& work) const;
+  /// The part of that which proves a lossy run's bound, if it is a large part.
+  [[nodiscard]] std::optional<double> seconds_of_costly_proof(const Workload& work) const;
 
  private:
   struct Account {

@@ -94,7 +94,7 @@ void say_if_unbounded(const checkpoint::Manifest& manifest) {
   run::Totals totals{budget::Ledger({})};
   if (!manifest.summary.ledger.empty()) run::read_record(manifest.summary.ledger, totals);
   if (totals.leeway.block_tolerance == 0) return;
-  fmt::print(stderr, "sbx: {} {:g}\n", run::kHasNoBound, totals.leeway.block_tolerance);
+  fmt::print(stderr, "sbx: {}\n", run::words_of_no_bound(totals.leeway.block_tolerance));
 }
 
 }  // namespace sbx::series

@@ -56,6 +56,23 @@ struct Timeline {
   }
 };
 
+TEST(TimeLeft, AProofIsCostlyIfItTakesMuchOfALongRun) {
+  const auto proof_s = [](const Workload& work) {
+    Timesheet sheet;
+    for (int step = 0; step < 4; ++step) {
+      sheet.pass(kStep_s);
+      sheet.count_step();
+    }
+    return sheet.seconds_of_costly_proof(work);
+  };
+  Workload work{.last_step = 1000, .is_lossy = true, .has_verdict = true, .has_twin = true};
+  EXPECT_NEAR(proof_s(work).value_or(0), 1.25 * 1000 * kStep_s, 5);
+  work.has_twin = false;
+  EXPECT_FALSE(proof_s(work));
+  EXPECT_FALSE(proof_s({.last_step = 1000, .has_verdict = true, .has_twin = true}));
+  EXPECT_FALSE(proof_s({.last_step = 8, .is_lossy = true, .has_verdict = true, .has_twin = true}));
+}
+
 TEST(TimeLeft, CountsTheChecksLooksAuditAndVerdict) {
   for (const bool has_twin : {false, true}) {
     Timeline run;

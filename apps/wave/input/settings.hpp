@@ -54,7 +54,10 @@ struct Settings {
 
   [[nodiscard]] bool lossy() const {
     return options.compress == sbx::Compress::automatic ||
-           options.compress == sbx::Compress::always;
+           options.compress == sbx::Compress::always || is_at_round_off();
+  }
+  [[nodiscard]] bool is_at_round_off() const {
+    return options.compress == sbx::Compress::round_off;
   }
   /// Whether it is `lossy`, and its tolerance leaves room beside the round-off.
   [[nodiscard]] bool may_lose() const;

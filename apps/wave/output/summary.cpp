@@ -14,7 +14,7 @@ namespace {
 using nlohmann::json;
 
 json describe(const Settings& settings) {
-  constexpr std::array kCompress{"auto", "always", "lossless", "off"};
+  constexpr std::array kCompress{"auto", "always", "lossless", "off", "round_off"};
   constexpr std::array kLaplacian{"fft", "transposes", "edges", "fft_edges"};
   const auto& problem = settings.problem;
   json summary{{"grid", problem.grid},

@@ -10,7 +10,7 @@ namespace {
 
 /// Entries of a coupling under this share of the cut are left out.
 constexpr double kEntryOfCut = 0.05;
-/// What the far couplings pass on is not counted, and is less than this.
+/// A mode is scaled by its harm, which must therefore not be 0.
 constexpr double kLeastHarm = 0.01;
 
 /// Copies column `j` of `from` to column `first + j * every` of `to`.
@@ -114,8 +114,11 @@ Dense Model::harms(std::size_t number) {
   Dense all(0, 1);
   for (std::int64_t j = 0; j < count(); ++j) {
     Dense most(modes(j).count(), 1);
-    for (const auto i : touching(j)) {
-      const Dense columns = for_projected(trimmed(number, i, j).entries, modes(j)).transposed();
+    for (std::int64_t i = 0; i < count(); ++i) {
+      // Far blocks can hear a weak mode that is trimmed between neighbours.
+      const Dense& entries = trimmed(number, i, j).entries;
+      const Dense columns =
+          for_projected(distance(i, j) > 1 ? entries * moments(j) : entries, modes(j)).transposed();
       for (std::int64_t m = 0; m < most.rows(); ++m) {
         most[m][0] =
             std::max({most[m][0], std::sqrt(codec::dot(columns[m], columns[m])), kLeastHarm});

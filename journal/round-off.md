@@ -1,0 +1,60 @@
+# A level that needs no proof
+
+**The problem.** A solver with a PML took 3,626 test steps for 1,200 real ones, and so finished only 1.9 times as soon as raw. A nonlinear solver had only `block_tolerance`, which cannot use the star, and whose 1e-4 a block became 6e-3 in 500 steps.
+
+**The idea.** A float32 transform already adds white noise of 1.4 to 1.9 x 2^-24, times its input's rms and its rms gain. On the star only the edge modes reach the result, so only they need so many bits, and the bulk can stay at its cap of 2e-4.
+Noise of that size needs no knowledge of the solver. It bounds each operator and not the run, so it is an option, and `auto` never takes it.
+
+## The level
+
+A prototype measured these. A level is the added noise over the transform's own.
+
+| | Default | 0.6 | 1.3 | 2.5 |
+| --- | --- | --- | --- | --- |
+| `sbx-wave` at 192^3 by `fft`, times fewer bytes | 61 | 46 | 49 | 53 |
+| By `fft_edges` | 168 | 101 | 116 | 134 |
+| State's error against float64, over the raw run's | | 1.2 | 1.6 to 1.8 | |
+| A trace in a shadow, likewise | | 1.5 to 2.2 | 2.9 to 4.0 | |
+
+Twice the noise saves under a tenth of the bytes, so I took 0.6, which is `kRoundOffNoise` = 2^-24.
+Plain plans lost: they shrank 1.0 times at 0.6 and 2.5 at 1.3, since every value then needs all its bits. Double shrank 3.6 times. Both stay exact.
+
+## Sharing it among the legs
+
+`star/levels` gives half of a term's variance to the legs out and half to those that return, and within each the same harm to every mode. It counts only the modes that cross machines.
+The prototype took half the largest gain for the rms gain, and had no level for corners. Sampling the symbol gives the true rms gain, which is far lower for a smoothing operator.
+
+**A wrong guess.** I trusted that the corners' second leg was scaled so that noise does the same harm in any mode. On 2 x 2 blocks it was. On 8 x 1, the k-space gradient had **33** units of error, against 2.3 raw.
+Turning on one leg's noise at a time found it. `Model::harms` looked only at neighbours, but a weak mode that is trimmed between neighbours still reaches far blocks through the moments. It now counts all blocks, and the error is 2.5.
+Default runs were never wrong by this, since they measure each leg's price.
+
+Errors against float64, in units of 2^-24 x the input's rms x the rms gain (`tests/run/round_off_operators.py`, 2 x 2 blocks of 48):
+
+| Operator | Raw | At round-off |
+| --- | --- | --- |
+| `Fft`, Laplacian | 1.72 | 1.81 |
+| k-space gradient; divergence | 2.31; 1.65 | 2.56; 2.03 |
+| `Derivatives`, second; by edges | 0.83 | 1.77; 1.44 |
+| `Derivatives`, gradient; by edges | 1.41 | 2.56; 2.11 |
+
+The star alone, with no noise, gives 1.69 and 2.42 for the last two rows, since it transforms along all three axes. So the promise is stated against a 3D FFT, and not against the transposes.
+
+The edge route sends planes in the unit of the result, so each rank gives them the noise of its own box's norm. Summed over ranks that is the same, and takes no message.
+I did not do that for the star. A hub whose own block is quiet would send loud modes with next to no noise, and the cap on a block needs the sum anyway.
+
+## What it is built on
+
+It is `block_tolerance`'s mechanism. The record holds it as the lowest block tolerance there is, so no format changed, and the readers' warning came for free. A plan that has a *level* takes that in place of a share of its block.
+A `block_tolerance` after round-off is refused, and not taken again: the record keeps only the loosest, so it would forget the round-off steps while the futile pass went on.
+
+## Checkpoints, with no test steps
+
+The default measures the unit of the arrays' weights, and what a rounding does to later steps, on test states. Here the error is held against the arrays' own norm, whose lower bound the codec has, so the unit drops out.
+Each save rounds a copy, takes the solver's energy of that, and is lossless if it has moved by 0.1%. That costs one more coding and one energy.
+I did not take the energy of the *difference*, which would be a sharper test: a nonlinear solver may abort on such a state.
+
+## The watch
+
+`JumpTest` needs a replay to clear a solver that jumps by itself, and a replay is a test step. Without one a false alarm costs a restart, so only large jumps count: 0.1% of the highest energy with a net input.
+With none, a sloppy energy may swing by its whole size, so the jump must be three times the highest, in steps whose sources are under 1e-6 of their own loudest. A `step(n)` hides its sources, and is then not watched.
+An energy that exchanges data is read only at saves, since one such reading sends as much as many steps.

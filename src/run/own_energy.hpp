@@ -1,0 +1,51 @@
+// What a run at `Compress::round_off` does with its solver's energy. It takes no test steps, so it
+// knows nothing of that but its values on real states. See journal/round-off.md.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "checkpoint/checkpointer.hpp"
+#include "exchange/exchanger.hpp"
+#include "record/state.hpp"
+#include "verify/energy/jumps.hpp"
+
+namespace sbx::run {
+
+class OwnEnergy {
+ public:
+  /// `share` is the solver's. A solver that `tells_sources` calls `note_sources` in each step.
+  OwnEnergy(const comm::Communicator& comm, exchange::Exchanger& exchanger,
+            std::function<double()> share, bool tells_sources);
+
+  /// This rank's part of the present state's energy. Collective.
+  double share();
+
+  /// Whether a checkpoint that may add so much error keeps the present `energy` to 0.1%. It takes
+  /// the energy of the state as a restore would give it, and then puts the real one back. With no
+  /// `energy`, it takes that too. Collective.
+  bool is_kept_by_save(State& state, checkpoint::Checkpointer& checkpointer, double error_energy,
+                       std::optional<double> energy);
+
+  // The watch for flipped bits. With no net input it can judge only steps with silent sources.
+
+  void note_sources(std::int64_t steps_done, std::span<const double> amplitudes);
+  /// Whether to read the energy after this step. One that exchanges data is read only for saves.
+  [[nodiscard]] bool is_due(std::int64_t step) const;
+  /// Holds a reading to those before. With no replay to clear the solver, only a large jump counts.
+  [[nodiscard]] std::optional<Jump> hold(EnergyReading reading, JumpTest& test);
+  void begin_pass() { highest_ = 0; }
+
+ private:
+  const comm::Communicator* comm_;
+  exchange::Exchanger* exchanger_;
+  std::function<double()> share_;
+  std::optional<bool> exchanges_;    ///< Known after the first call.
+  std::vector<double> loudest_;      ///< By source.
+  std::int64_t last_loud_step_ = 0;  ///< The steps done before it. Never past, for a `step(n)`.
+  double highest_ = 0;               ///< Of the readings.
+};
+
+}  // namespace sbx::run

@@ -1,0 +1,82 @@
+"""Prints each operator's error against float64, raw and at round-off, and how far it shrinks.
+
+Arguments: the parts along x and y, and a block's side. Errors are in units of 2^-24 times the
+input's rms times the rms gain, for the worst output.
+"""
+
+import json
+import sys
+from typing import Any
+
+import numpy as np
+from mpi4py import MPI
+
+import sbx
+
+comm = MPI.COMM_WORLD
+PARTS, SIDE = (int(sys.argv[1]), int(sys.argv[2])), int(sys.argv[3])
+GRID, SPACING = (PARTS[0] * SIDE, PARTS[1] * SIDE, 32), (2e-3, 3e-3, 2.5e-3)
+BOX = (comm.rank // PARTS[1] * SIDE, comm.rank % PARTS[1] * SIDE, 0), (SIDE, SIDE, GRID[2])
+OWN = tuple(slice(first, first + count) for first, count in zip(*BOX))
+K = np.ix_(*(2 * np.pi * np.fft.fftfreq(n, h) for n, h in zip(GRID, SPACING)))
+K2 = sum(k**2 for k in K)
+AHEAD = [1j * k * np.exp(0.5j * k * h) for k, h in zip(K, SPACING)]
+C_DT = 0.4 * min(SPACING)
+KAPPA = np.sinc(np.sqrt(K2) * C_DT / 2 / np.pi)
+
+
+def by_fft(plan: Any, method: Any = "fft") -> Any:
+    return lambda run: plan(run.plan_fft(np.float32, GRID, SPACING, BOX, method))
+
+
+def by_lines(terms: list[sbx.Term], method: Any) -> Any:
+    return lambda run: run.plan_derivatives(np.float32, GRID, SPACING, BOX, terms, method)
+
+
+SECOND = [sbx.Term(axis=axis, derivative="second") for axis in range(3)]
+GRADIENT = [sbx.Term(target=axis, axis=axis, derivative="forward") for axis in range(3)]
+# Each has its plan, and the symbols from each input to each output.
+OPERATORS = {
+    "laplacian": (by_fft(lambda fft: fft.plan_laplacian()), [[-K2]]),
+    "laplacian by edges": (by_fft(lambda fft: fft.plan_laplacian(), "edges"), [[-K2]]),
+    "k-space gradient": (by_fft(lambda fft: fft.plan_gradient(0.5, C_DT)),
+                         [[KAPPA * one] for one in AHEAD]),
+    "k-space divergence": (by_fft(lambda fft: fft.plan_divergence(0.5, C_DT)),
+                           [[KAPPA * one for one in AHEAD]]),
+    "second derivatives": (by_lines(SECOND, "transposes"), [[-K2]]),
+    "second derivatives by edges": (by_lines(SECOND, "edges"), [[-K2]]),
+    "gradient": (by_lines(GRADIENT, "transposes"), [[one] for one in AHEAD]),
+    "gradient by edges": (by_lines(GRADIENT, "edges"), [[one] for one in AHEAD])}
+
+
+def field(seed: int) -> Any:
+    """Waves of three points or more, whose size differs from input to input."""
+    white = np.fft.fftn(np.random.default_rng(seed).normal(size=GRID))
+    cut = (2 * np.pi / 3 / max(SPACING))**2
+    return (np.fft.ifftn(white * (K2 < cut)).real * 30.0**seed).astype(np.float32)
+
+
+def measure(plan: Any, symbols: list[list[Any]], compress: Any) -> tuple[float, float]:
+    inputs = FIELDS[:len(symbols[0])]
+    own = [np.ascontiguousarray(whole[OWN]) for whole in inputs]
+    results = np.zeros((len(symbols), *BOX[1]), np.float32)
+    with sbx.Run(comm, steps=50_000, compress=compress, progress=False) as run:
+        operator = plan(run)
+        run.no_test_steps()
+        run.solve(lambda n: operator.apply(own, list(results)), last_step=2)
+        traffic = comm.bcast([run.statistics().bytes_raw, run.statistics().bytes_sent])
+    errors = []
+    for result, row in zip(results, symbols):
+        right = np.fft.ifftn(sum(s * x for s, x in zip(row, SPECTRA))).real[OWN]
+        unit = sum(np.mean(np.abs(s)**2) * np.mean(np.square(x, dtype=float))
+                   for s, x in zip(row, inputs))
+        errors.append(np.sqrt(comm.allreduce(np.mean((result - right)**2)) / comm.size / unit))
+    return max(errors) * 2**24, traffic[1] / traffic[0]
+
+
+FIELDS = [field(seed) for seed in range(3)]
+SPECTRA = [np.fft.fftn(one.astype(float)) for one in FIELDS]
+found = {name: [*measure(*operator, "off"), *measure(*operator, "round_off")]
+         for name, operator in OPERATORS.items()}
+if comm.rank == 0:
+    print(json.dumps(found))

@@ -1,0 +1,112 @@
+"""At compress = round_off any solver is compressed with no test step, and has no bound."""
+import json
+import math
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tests.support.mpirun import BUILD, PYTHON, Command, mpirun, needs_open_mpi, run
+
+pytestmark = needs_open_mpi
+HERE = Path(__file__).parent
+CLIENT = HERE / "round_off_client.py"
+NO_BOUND = "NO BOUND on its error, since it has taken steps with compress = round_off"
+
+
+def start(out: Path, machines: tuple[int, ...] = (1, 1), code: int = 0,
+          **options: object) -> dict[str, Any]:
+    result = mpirun([PYTHON, CLIENT, out, json.dumps(options)], machines, code)
+    return {"log": result.stderr, **(json.loads(result.stdout) if code == 0 else {})}
+
+
+def stored_bytes(out: Path) -> int:
+    return max(path.stat().st_size for path in out.rglob("*") if path.is_file())
+
+
+# Blocks that are no neighbours couple in another way, and the edge route has hubs for them.
+@pytest.mark.parametrize("parts_and_side", [(2, 2, 48), (8, 1, 24)])
+def test_an_operator_stays_within_twice_the_round_off_of_an_fft(
+        parts_and_side: tuple[int, int, int]) -> None:
+    machines = [1] * parts_and_side[0] * parts_and_side[1]
+    command: Command = [PYTHON, HERE / "round_off_operators.py", *map(str, parts_and_side)]
+    found = json.loads(mpirun(command, machines).stdout)
+    for name, (raw, _, lossy, share_sent) in found.items():
+        is_by_fft = name.startswith(("laplacian", "k-space"))
+        assert lossy < (1.3 * raw if is_by_fft else 2 * found["laplacian"][0]), name
+        assert share_sent < 0.7, name  # Of two steps, of which the first is exact.
+
+
+@pytest.mark.parametrize("way", ["fft", "edges"])
+def test_it_takes_no_test_step_and_says_that_it_has_no_bound(way: str, tmp_path: Path) -> None:
+    raw = start(tmp_path / "raw", way=way, compress="off")
+    result = start(tmp_path / "out", way=way)
+    assert result["calls"] == 60 and result["ratio"] > 4
+    assert raw["error"] != result["error"] < 2 * raw["error"]
+    assert result["verdict"] == "unbounded" and math.isinf(result["estimate"])
+    assert NO_BOUND in result["log"]
+    assert NO_BOUND in run([PYTHON, "-c", f"import sbx; sbx.open('{tmp_path}/out')"]).stderr
+
+
+def test_checkpoints_are_rounded_only_if_they_keep_a_given_energy(tmp_path: Path) -> None:
+    sizes = {}
+    for energy in "right", "none", "touchy":
+        log = start(tmp_path / energy, code=75, energy=energy, stop_at=22)["log"]
+        assert ("would move the energy" in log) == (energy == "touchy")
+        sizes[energy] = stored_bytes(tmp_path / energy)
+        result = start(tmp_path / energy, (2, 1), energy=energy)
+        assert result["calls"] < 40 and result["given_up"] == 0
+        assert 1e-5 < result["error"] < 3e-4 if energy == "right" else result["error"] < 1e-5
+    assert sizes["right"] < 0.6 * min(sizes["none"], sizes["touchy"])
+
+
+@pytest.mark.parametrize("options, cause", [({"way": "plan"}, "Plain plans"),
+                                            ({"kind": "float64"}, "round-off of double"),
+                                            ({"kind": "float64", "way": "edges"}, "of double")])
+def test_plain_plans_and_double_stay_exact_and_say_why(options: dict[str, Any], cause: str,
+                                                       tmp_path: Path) -> None:
+    raw = start(tmp_path / "raw", compress="off", **options)
+    result = start(tmp_path / "out", **options)
+    assert result["error"] == raw["error"] and result["verdict"] == "exact"
+    assert cause in result["why_exact"] and result["log"].count(cause) == 1
+    assert "NO BOUND" not in result["log"]
+
+
+def test_a_flipped_bit_sends_the_run_back_before_it_is_saved(tmp_path: Path) -> None:
+    options: dict[str, Any] = {"steps": 200, "flip_at": 158, "checkpoint_every_steps": 40}
+    assert "the energy jumped" in start(tmp_path, code=70, **options)["log"]
+    result = start(tmp_path, **options)
+    assert result["calls"] == 80 and result["error"] < 1e-3
+
+
+def test_a_block_tolerance_beside_it_or_after_it_is_refused(tmp_path: Path) -> None:
+    assert "must be 0 if compress is round_off" in start(tmp_path, code=64,
+                                                         block_tolerance=1e-4)["log"]
+    named: dict[str, Any] = {"checkpoint_fingerprint": "mine"}
+    start(tmp_path, code=75, stop_at=22, **named)
+    assert "Give round_off again" in start(tmp_path, code=64, compress="always",
+                                           block_tolerance=1e-4, **named)["log"]
+    assert start(tmp_path, **named)["calls"] < 40
+
+
+@pytest.mark.parametrize("before, after", [
+    ({}, {"compress": "off"}), ({}, {"compress": "always"}),
+    ({"compress": "always", "block_tolerance": 1e-3}, {})])
+def test_steps_of_another_level_are_refused_or_taken_again(
+        before: dict[str, Any], after: dict[str, Any], tmp_path: Path) -> None:
+    start(tmp_path / "bare", code=75, stop_at=22, **before)
+    start(tmp_path / "bare", code=64, **after)
+    start(tmp_path / "named", code=75, stop_at=22, checkpoint_fingerprint="mine", **before)
+    result = start(tmp_path / "named", checkpoint_fingerprint="mine", **after)
+    assert result["given_up"] > 0 and result["error"] < 1e-5
+    assert (result["verdict"] == "unbounded") == (not after)
+
+
+def test_the_forecast_has_more_bits_and_no_checks() -> None:
+    def forecast(compress: str) -> Any:
+        return json.loads(run([BUILD / "bin/sbx", "plan", "--json", "--machines", "16", "--ranks",
+                               "16", "--link", "25", "--set", "grid=[384,384,384]", "--set",
+                               "steps=50000", "--set", f"compress={compress}"]).stdout)["sbx"]
+    proved, at_round_off = forecast("auto"), forecast("round_off")
+    assert at_round_off["checks_s"] == 0 < proved["checks_s"]
+    assert proved["bits"] < at_round_off["bits"] < 2 * proved["bits"]

@@ -50,3 +50,7 @@ This was a skim. It read the porters' lists of changed assertions, and searched 
 `test_threads_side_by_side_each_hand_on_their_own` resumed its shots in another order with no declaration. That start cannot be told from [a stage whose shot was dropped](bugs/stale-later-stage.md#on-a-worker-thread). The test now expects the refusal, and then the same total under `SBX_INDEPENDENT_RUNS=1`. A resume in the same order on other ranks was added.
 
 `test_what_another_thread_reads_is_no_input` extended a run that a worker solves in the reader's `before_steps`. A body that used that run's field would have stayed stale, so this is now refused as on one thread. The old assertions hold for an independent reader, which still answers for what it is seen to read.
+
+## The pacer
+
+`Pacer.NeverStallsAndNeverOutrunsTheLinkWhenNothingArrives` held the clock of time between 0.5 and 0.8 of the timed speed. It now holds it between 0.1 and 0.2, since [that clock only starts the arrivals again](whole-blocks-at-link-speed.md). Its upper limit is stricter. The lower one is looser, so a new test asks what 0.6 failed: that a rank goes on within ten parcels' time when its arrivals stop, however much it has sent. The other cases now say that two ranks share the link, which keeps their windows.

@@ -1,5 +1,7 @@
 # Two, three or four taps, by the memory
 
+> [warped-taps.md](warped-taps.md) has since replaced these taps and weights.
+
 ## The problem
 
 On 256 machines, steps 80 to 140 from rest sent 8.5 MB a machine, and late ones 2.75. On two slabs, [where we had studied them](first-steps-from-rest.md), early steps sent only 1.7 times as much.

@@ -1,5 +1,4 @@
-// What `sbx node` tells its ranks of its members. A run keeps it in its archive, which then
-// remembers what wiped disks have forgotten. See journal/forgotten-starts.md.
+// What `sbx node` tells its ranks of its members. See journal/forgotten-starts.md.
 #pragma once
 
 namespace sbx::pulse {
@@ -10,5 +9,7 @@ inline constexpr const char* kListVariable = "SBX_MEMBER_LIST";
 inline constexpr const char* kSuccessionsVariable = "SBX_MEMBER_CHANGES";
 /// How many members did not answer the roll call for this start.
 inline constexpr const char* kAbsentVariable = "SBX_MEMBERS_ABSENT";
+/// The seconds that earlier starts have waited for those.
+inline constexpr const char* kAwaitedVariable = "SBX_MEMBERS_AWAITED_S";
 
 }  // namespace sbx::pulse

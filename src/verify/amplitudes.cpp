@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <map>
 #include <numeric>
@@ -11,6 +12,7 @@
 #include <string>
 #include <utility>
 
+#include "base/checksum.hpp"
 #include "record/nodes.hpp"
 #include "verify/identity.hpp"
 
@@ -44,11 +46,19 @@ Amplitudes::Amplitudes(Trial& trial) : trial_(&trial), projections_(trial.subjec
     if (!std::isfinite(projections_[n].sum))
       complaint = fmt::format("sources gave an amplitude that is not finite for step {}", n);
   });
-  comm.refuse_together(complaint);
-
   const auto count = std::ssize(highs_);
   std::vector<double> sums(projections_.size());
   std::ranges::transform(projections_, sums.begin(), &Projection::sum);
+  // As a rule all ranks have the same bits.
+  std::uint64_t digest = 0;
+  for (const auto* list : {&sums, &highs_, &lows_})
+    digest = base::checksum(std::as_bytes(std::span(*list)), digest);
+  std::array bits{digest, ~digest};
+  if (!complaint.empty()) bits.fill(UINT64_MAX);
+  comm.start_all_reduce(std::span<std::uint64_t>(bits), MPI_BOR).wait();
+  if (bits[0] == ~bits[1]) return;
+
+  comm.refuse_together(complaint);
   comm.start_all_reduce(std::span(sums), MPI_MAX).wait();
   const bool as_many = comm.all_reduce(count, MPI_MAX) == count;
   const auto odd_step = as_many ? first_departure(projections_, sums) : 0;
@@ -222,8 +232,8 @@ std::vector<std::uint8_t> Amplitudes::scales() const {
   return scales;
 }
 
-StepProjections Amplitudes::mark(const LocalSteps& steps,
-                                 std::span<const std::uint8_t> scales) const {
+StepProjections Amplitudes::mark_with(const LocalSteps* steps,
+                                      std::span<const std::uint8_t> scales) const {
   const auto own = this->scales();
   std::vector<double> units(own.size(), 1);
   for (std::size_t i = 0; i < units.size() && !scales.empty(); ++i)
@@ -239,9 +249,10 @@ StepProjections Amplitudes::mark(const LocalSteps& steps,
     }
   };
   if (!empty()) trial_->list_sources(note);
+  if (steps == nullptr) return {std::move(sources)};
   trial_->subject().comm->broadcast(onsets, 0);
-  return {std::move(sources), project_places(steps, units, onsets),
-          project_lone_sources(steps, units, onsets)};
+  return {std::move(sources), project_places(*steps, units, onsets),
+          project_lone_sources(*steps, units, onsets)};
 }
 
 // In a step's sum, a loud source hides a faint one, which may be all that a receiver hears. Each

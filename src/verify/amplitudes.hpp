@@ -39,9 +39,17 @@ class Amplitudes {
   /// differ in their units, so each is taken on its scale: that in `scales`, or else its own. If
   /// there are none, as in a store of 0.3, all are 1.
   [[nodiscard]] StepProjections mark(const LocalSteps& steps,
-                                     std::span<const std::uint8_t> scales) const;
+                                     std::span<const std::uint8_t> scales) const {
+    return mark_with(&steps, scales);
+  }
+  /// The amplitudes' part of `mark`, which takes no step.
+  [[nodiscard]] StepProjections mark_amplitudes(std::span<const std::uint8_t> scales) const {
+    return mark_with(nullptr, scales);
+  }
 
  private:
+  [[nodiscard]] StepProjections mark_with(const LocalSteps* steps,
+                                          std::span<const std::uint8_t> scales) const;
   struct Term {
     double factor;
     double probe;

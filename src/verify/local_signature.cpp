@@ -60,17 +60,24 @@ std::uint64_t LocalSigner::step() {
   take(recipe_->rungs.front(), Reply::noise);
   // Only this gives exchanges with different units their own sizes.
   take(recipe_->rungs.front(), Reply::echo);
+  holds_rung_ = true;
   return total();
 }
 
 std::uint64_t LocalSigner::problem() {
   const Subject& subject = trial_->subject();
+  if (holds_rung_) {
+    add(last_take_);
+  } else {
+    take(recipe_->rungs.front(), Reply::echo);
+  }
+  add(digest_of(subject.solver->traces.receivers));
+  add(digest_of(trial_->sample()));
   subject.initial->put_back();
   add(trial_->state().digest());
   take(identity_->amplitude, Reply::echo);
-  take(recipe_->rungs.front(), Reply::echo);
-  add(digest_of(subject.solver->traces.receivers));
-  add(digest_of(trial_->sample()));
+  // From rest, no probe rounds a faint source away.
+  if (identity_->by_amplitudes) take(0, Reply::echo, 1);
   // The local probe repeats, so a receiver might move to an equal value of it.
   trial_->load_rest();
   trial_->add_probe(identity_->sizes, 1);
@@ -80,7 +87,7 @@ std::uint64_t LocalSigner::problem() {
 
 std::uint64_t LocalSigner::linearity() {
   constexpr double kRise = 0x1p8;
-  for (const double sources : {1.0, -1.0, 0.145898}) take(0, Reply::echo, sources);
+  for (const double sources : {-1.0, 0.145898}) take(0, Reply::echo, sources);
   for (const double sources : {1.0, -1.0}) take(recipe_->rungs.front(), Reply::echo, sources);
   take(steps_.faint(), Reply::echo);
   take(steps_.loud(), Reply::echo);
@@ -98,6 +105,7 @@ std::uint64_t LocalSigner::linearity() {
 
 double LocalSigner::energy() {
   double sum = 0;
+  holds_rung_ = false;
   steps_.load_probe(1);
   trial_->exchanger().locally(steps_.most_exchanges(), 1, [&] { sum = trial_->energy(); });
   return std::isfinite(sum) ? sum : 0;
@@ -107,8 +115,12 @@ bool LocalSigner::take(double amplitude, Reply reply, double sources) {
   const auto step = [&] {
     if (!identity_->by_amplitudes) return trial_->step(recipe_->step);
     std::vector<double> amplitudes(trial_->sources(0).size(), sources);
-    for (std::size_t i = 0; i < std::min(amplitudes.size(), identity_->scales.size()); ++i)
-      amplitudes[i] *= std::max(unit_of_scale(identity_->scales[i]), kLeastUnit);
+    for (std::size_t i = 0; i < amplitudes.size(); ++i) {
+      // The weights show two sources that have changed places.
+      amplitudes[i] *= std::abs(weight_of(scramble(i + 1))) / 2;
+      if (i < identity_->scales.size())
+        amplitudes[i] *= std::max(unit_of_scale(identity_->scales[i]), kLeastUnit);
+    }
     trial_->advance(amplitudes);
   };
   exchange::Exchanger& exchanger = trial_->exchanger();
@@ -116,14 +128,15 @@ bool LocalSigner::take(double amplitude, Reply reply, double sources) {
   const double filler = reply == Reply::zeros ? 0 : amplitude;
   const auto echo = exchanger.locally(exchanges_, filler, step, reply == Reply::echo);
   is_void_ |= !exchanger.uses().empty();
-  add(echo.digest);
-  add(echo.order);
+  holds_rung_ = false;
+  last_take_ = scramble(echo.digest + 1) ^ echo.order;
   trial_->state().for_each([&](auto values, std::size_t array) {
     // Outputs, such as a running peak, need not repeat.
     if (recipe_->outputs[array] == 1) return;
     is_void_ |= !all_finite(values);
-    add(digest_of(values));
+    last_take_ = scramble(last_take_ + 1) ^ digest_of(values);
   });
+  add(last_take_);
   return echo.silent;
 }
 

@@ -9,6 +9,8 @@
 #include <utility>
 
 #include "base/checksum.hpp"
+#include "base/serial.hpp"
+#include "comm/memo.hpp"
 #include "verify/input_forms.hpp"
 
 namespace sbx::run {
@@ -16,6 +18,7 @@ namespace {
 
 using enum InputChange::Kind;
 using Kind = InputChange::Kind;
+using Serial = base::Serial<base::Integers::fixed>;
 
 /// An input's first parts have a column each. The rest are joined, in one for each type.
 constexpr std::size_t kPlaces = 16;
@@ -295,23 +298,62 @@ const Part* largest_array(State& state) {
   return largest;
 }
 
+std::vector<std::int64_t> common_extents(const comm::Communicator& comm, const Part& array) {
+  const auto [x, y, z] = array.box.extent;
+  std::array most{x, y, z, -x, -y, -z};
+  comm.start_all_reduce(std::span<std::int64_t>(most), MPI_MAX).wait();
+  std::vector<std::int64_t> extents(3);
+  for (std::size_t axis = 0; axis < 3; ++axis)
+    extents[axis] = most.at(axis) == -most.at(axis + 3) ? most.at(axis) : 0;
+  return extents;
+}
+
+/// Also those that a store does not keep.
+void for_each_field(InputSummaries& summaries, const auto& each) {
+  each(summaries);
+  each(summaries.extents);
+  for (InputSummary& input : summaries.inputs) {
+    for (InputColumn& column : input.columns) {
+      for (InputForm& form : column.forms) {
+        for (auto* slack : {&form.slack, &form.root_slack, &form.zero_slack}) each(*slack);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 PresentInputs::PresentInputs(const comm::Communicator& comm, State& state,
                              std::map<std::string, Reader> readers, bool is_declared,
                              std::int64_t last_step)
-    : comm_(&comm),
-      readers_(std::move(readers)),
-      summaries_{is_declared, comm.all_reduce(state.layout(), MPI_BXOR), last_step} {
-  if (const Part* array = largest_array(state)) {
-    const auto [x, y, z] = array->box.extent;
-    std::array most{x, y, z, -x, -y, -z};
-    comm.start_all_reduce(std::span<std::int64_t>(most), MPI_MAX).wait();
-    for (std::size_t axis = 0; axis < 3; ++axis)
-      summaries_.extents.push_back(most.at(axis) == -most.at(axis + 3) ? most.at(axis) : 0);
+    : comm_(&comm), readers_(std::move(readers)) {
+  const Part* array = largest_array(state);
+  std::uint64_t digest = 0;
+  const auto add = [&](const auto&... values) {
+    ((digest = base::checksum(Serial::to_bytes(values), digest)), ...);
+  };
+  add(state.layout(), is_declared, last_step);
+  if (array != nullptr) add(array->grid, array->box, array->halo.before, array->halo.after);
+  for (const auto& [name, read] : readers_) {
+    add(name);
+    for (const auto& [bytes, numbers] : read())
+      add(static_cast<int>(numbers), base::checksum(bytes));
   }
-  for (const auto& [name, read] : readers_)
-    summaries_.inputs.push_back(summarise(comm, name, read(), largest_array(state)));
+  const auto take = [&] {
+    InputSummaries all{is_declared, comm.all_reduce(state.layout(), MPI_BXOR), last_step};
+    if (array != nullptr) all.extents = common_extents(comm, *array);
+    for (const auto& [name, read] : readers_)
+      all.inputs.push_back(summarise(comm, name, read(), array));
+    summaries_ = std::move(all);
+    std::vector<std::byte> bytes;
+    base::ByteWriter out(bytes);
+    for_each_field(summaries_, [&](const auto& field) { Serial::write(out, field); });
+    return bytes;
+  };
+  if (const auto bytes = comm::recall_or_take(comm, "inputs", digest, take)) {
+    base::ByteReader in(*bytes, "summary of the inputs");
+    for_each_field(summaries_, [&](auto& field) { Serial::read(in, field); });
+  }
 }
 
 InputChange PresentInputs::change_since(const InputSummaries& stored,
@@ -322,15 +364,21 @@ InputChange PresentInputs::change_since(const InputSummaries& stored,
     worst = {kPossible, "it has declared other inputs than the store has"};
   const bool has_other_end = summaries_.last_step == 0 || summaries_.last_step != stored.last_step;
   const auto ratios = ratios_of_boxes(stored.extents, summaries_.extents);
+  std::vector<int> kinds;
   for (const InputSummary& input : summaries_.inputs) {
+    int& own = kinds.emplace_back(kNone);
     const auto old = std::ranges::find(stored.inputs, input.name, &InputSummary::name);
     if (old == stored.inputs.end()) continue;
     const Comparer comparer{comm_,         &*old,      &input, &readers_.at(input.name),
                             has_other_end, steps_done, ratios};
-    const int own =
+    own =
         stored.boxes == summaries_.boxes ? comparer.on_the_same_boxes() : comparer.on_other_boxes();
-    // The ranks' sums may differ in their last digits.
-    const auto kind = static_cast<Kind>(comm_->all_reduce(own, MPI_MAX));
+  }
+  // The ranks' sums may differ in their last digits.
+  if (!kinds.empty()) comm_->start_all_reduce(std::span(kinds), MPI_MAX).wait();
+  for (std::size_t i = 0; i < kinds.size(); ++i) {
+    const InputSummary& input = summaries_.inputs[i];
+    const auto kind = static_cast<Kind>(kinds[i]);
     if (kind <= worst.kind) continue;
     constexpr std::array kHow{"", "has another size or order, or slightly other values",
                               "has other values on these ranks",

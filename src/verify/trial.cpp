@@ -153,13 +153,27 @@ void Trial::take(const std::function<void()>& step) {
 }
 
 // A long list of sources takes as long as a step, and a short one far less than an agreement.
+// Heeding a stop takes a sum over all ranks, which may last far longer than a few lists. So the
+// gaps grow with the lists that were made, up to the time of a short step.
 void Trial::list_sources(const std::function<void(std::int64_t, std::span<const double>)>& work) {
-  constexpr std::int64_t kListsInAStep = 32;
-  for (std::int64_t n = 0; n < subject_.last_step; ++n) {
-    work(n, sources(n));
-    if ((n + 1) % kListsInAStep != 0) continue;
+  constexpr std::int64_t kFew = 32;
+  constexpr std::int64_t kGrowth = 6;
+  constexpr double kMostFews = 64;
+  constexpr double kStep_s = 0.03;
+  const base::Stopwatch watch;
+  std::int64_t longest_gap = kFew;
+  std::int64_t next_heed = kFew;
+  for (std::int64_t made = 1; made <= subject_.last_step; ++made) {
+    work(made - 1, sources(made - 1));
+    if (made % kFew != 0) continue;
+    if (made == kFew && subject_.last_step > 2 * kGrowth * kFew) {
+      const double few_s = subject_.comm->all_reduce(watch.seconds(), MPI_MAX);
+      longest_gap *= static_cast<std::int64_t>(std::clamp(kStep_s / few_s, 1.0, kMostFews));
+    }
     subject_.progress->go_on_testing();
+    if (made < next_heed) continue;
     heed_stop();
+    next_heed = made + std::min(made / kGrowth, longest_gap);
   }
 }
 

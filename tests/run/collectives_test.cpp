@@ -1,6 +1,7 @@
 // Each collective of a start takes 30 ms or more on hundreds of machines.
 #include <gtest/gtest.h>
 
+#include "job_starts.hpp"
 #include "pond.hpp"
 #include "sbx/fft.hpp"
 #include "starts.hpp"
@@ -68,6 +69,52 @@ TEST(Collectives, OfAResumeAreBounded) {
     solver.before_steps = [](std::int64_t) { EXPECT_LE(collectives, 170); };
     EXPECT_EQ(solve_to(done + 1, run, solver), done);
   }
+}
+
+TEST(Collectives, OfALaunchersRestartDoNotGrowWithItsInputs) {
+  const Folder folder;
+  JobStarts job;
+  std::vector<float> u(volume(slab(0).extent));
+  std::vector<std::vector<float>> inputs(5, std::vector(u.size(), 1.5F));
+  const auto start = [&](std::int64_t done, int most) {
+    // The first rank is on a spare, which has to be told.
+    job.next(world_rank() == 0);
+    collectives = 0;
+    Options options = lossy_for(10, &folder);
+    options.checkpoint.fingerprint = "one";
+    sbx::Run run(MPI_COMM_WORLD, options);
+    run.protect(Field<float>{.name = "u", .values = u, .grid = kGrid, .box = slab(0)});
+    for (std::size_t i = 0; i < inputs.size(); ++i) run.input(std::to_string(i), inputs[i]);
+    Solver solver{.step = [](std::int64_t) {}};
+    run.no_test_steps();
+    solver.before_steps = [=](std::int64_t) { EXPECT_LE(collectives, most); };
+    return solve_to(done + 1, run, solver);
+  };
+  EXPECT_EQ(start(0, 1000), 0);
+  EXPECT_EQ(start(1, 120), 1);
+  if (world_rank() == 2) inputs[3][100] = 2;
+  EXPECT_THROW(start(2, 0), Error);
+}
+
+TEST(Collectives, DoNotGrowWithTheStepsOfTheSources) {
+  std::vector<int> counts;
+  for (const std::int64_t steps : {400, 40'000}) {
+    const Folder folder;
+    for (const std::int64_t done : {0, 1}) {
+      Options options = exact_for(steps, &folder);
+      Pond<float> pond(options, 24);
+      pond.solver.sources = [](std::int64_t n) { return std::vector{n == 0 ? 1.0 : 0.0}; };
+      pond.solver.advance = [&](auto amplitudes) {
+        pond.swing();
+        pond.v += static_cast<float>(amplitudes[0]) * pond.bump(10, 10);
+      };
+      pond.solver.before_steps = [&](std::int64_t) { counts.push_back(collectives); };
+      collectives = 0;
+      EXPECT_EQ(solve_to(done + 1, pond.run, pond.solver), done);
+    }
+  }
+  // One for every 64 steps would be over 1,200 more.
+  EXPECT_LT(counts[3], counts[1] + 600);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "dice.hpp"
+#include "job_starts.hpp"
 #include "pond.hpp"
 
 namespace sbx::test {
@@ -145,6 +146,42 @@ TEST_F(LocalSignature, OtherSourcesAndAnotherStartAreRefused) {
     if (!moves_onset) plasma.u[5] += 0.1F;
     EXPECT_THAT(plasma.run_to(kSteps), HasSubstr("another problem"));
     EXPECT_EQ(plasma.first_step, -1);
+  }
+}
+
+TEST_F(LocalSignature, ALaunchersRestartTakesNoStepForEachSourceAndStillSeesAnyChange) {
+  enum class Edit { none, faint_one_moves, two_swap, onset };
+  for (const Edit edit : {Edit::none, Edit::faint_one_moves, Edit::two_swap, Edit::onset}) {
+    const Folder own;
+    JobStarts job;
+    for (const bool is_restart : {false, true}) {
+      job.next();
+      Options given = exact_for(kSteps, &own);
+      given.checkpoint.fingerprint = "twelve sources";
+      Plasma plasma(given);
+      std::vector<double> places{4, 8, 12, 16, 18, 20, 24, 28, 32, 36, 40, 44};
+      const Edit made = is_restart ? edit : Edit::none;
+      if (made == Edit::faint_one_moves) ++places[4];
+      if (made == Edit::two_swap) std::swap(places[1], places[2]);
+      int calls = 0;
+      plasma.solver.sources = [&](std::int64_t n) {
+        return std::vector(places.size(), ricker(n, made == Edit::onset ? 41 : 40, 8));
+      };
+      plasma.solver.advance = [&, step = plasma.solver.advance](auto amplitudes) {
+        ++calls;
+        step(std::vector{0.0});
+        for (std::size_t i = 0; i < places.size(); ++i) {
+          const auto size = static_cast<float>(amplitudes[i] * (i == 4 ? 1e-7 : i == 2 ? 2 : 1));
+          plasma.v += size * plasma.bump(places[i], 20);
+        }
+      };
+      const std::string failure = plasma.run_to(is_restart ? 101 : 100);
+      EXPECT_EQ(failure.find("another problem") != std::string::npos, made != Edit::none)
+          << static_cast<int>(edit) << failure;
+      if (is_restart && edit == Edit::none) {
+        EXPECT_LT(calls, std::ssize(places));
+      }
+    }
   }
 }
 

@@ -9,6 +9,32 @@
 namespace sbx::checkpoint {
 namespace {
 
+/// By the files' names. Only its list says how many pieces a part has, but all sets of one start
+/// have as many.
+Task<bool> has_parts(const Cluster& cluster, const Lookup& files, const Manifest& manifest) {
+  std::map<Incarnation, PieceSet> samples{{manifest.state().id.incarnation, manifest.state()}};
+  const auto parts = manifest.parts();
+  for (const auto& part : parts) {
+    if (std::ranges::count(manifest.sets, part.set, &PieceSet::id) > 0) continue;
+    const std::vector<Source> sources = files.sources_of_list(part.set);
+    if (sources.empty()) co_return false;
+    if (!samples.contains(part.set.incarnation)) {
+      const std::vector ranks{sources.front().rank};
+      const request::GetRecord get{sources.front().place, list_name(part.set)};
+      auto round = cluster.calls().ask_all(ranks, get, cluster.deadline_s());
+      const auto replies = co_await round;
+      const auto list =
+          replies[0].error ? std::nullopt : unseal_if_whole<PartList>(replies[0].value);
+      if (!list) co_return false;
+      samples[part.set.incarnation] = list->set;
+    }
+    PieceSet& sample = samples[part.set.incarnation];
+    sample.id = part.set;
+    if (!files.has_all(sample)) co_return false;
+  }
+  co_return true;
+}
+
 /// Whether machines with no rank of this run may have a further checkpoint, or files that its
 /// furthest lacks.
 Task<bool> needs_other_members(const Cluster& cluster, const StoresFound& seen, SetId best,
@@ -26,15 +52,9 @@ Task<bool> needs_other_members(const Cluster& cluster, const StoresFound& seen, 
       2 * std::ranges::count_if(seen.last->groups[0], is_here) < std::ssize(seen.last->groups[0])) {
     co_return true;
   }
-  // Only its list says how many pieces a part has, but mostly they are as many as the state's.
-  PieceSet part = manifest->state();
-  for (const SetId& id : wanted.parts) {
-    part.id = id;
-    if (!files.has_all(part)) co_return true;
-  }
-  co_return !std::ranges::all_of(manifest->sets, is_there) ||
-      (!manifest->parts().empty() && !(std::ranges::all_of(manifest->machines, is_here) &&
-                                       std::ranges::all_of(manifest->former_machines, is_here)));
+  if (!std::ranges::all_of(manifest->sets, is_there)) co_return true;
+  const bool is_whole = co_await has_parts(cluster, files, *manifest);
+  co_return !is_whole;
 }
 
 }  // namespace

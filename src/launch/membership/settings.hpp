@@ -31,7 +31,10 @@ struct Settings {
   int ranks = 1;
   int spares = 0;
   Time timeout = default_timeout(1);  ///< A member that is silent for this long is dead.
-  Time patience{120'000};             ///< How long a member waits for a majority.
+  /// A member that is silent for this long is dead too, if the ranks have stood still meanwhile. It
+  /// has no effect unless it is the shorter of the two.
+  Time timeout_of_a_halt = Time::max();
+  Time patience{120'000};  ///< How long a member waits for a majority.
   RetryLimits limits;
   /// The user's word that no absent member holds a saved run. A first start with a member down then
   /// waits four timeouts, and not all of `patience`. It is off since empty disks cannot check it.

@@ -28,6 +28,7 @@ Watch::Watch(const Settings& settings, MemberId self, std::uint64_t life)
     : self_(self),
       life_(life),
       timeout_(settings.timeout),
+      doubt_after_(std::min(settings.timeout, settings.timeout_of_a_halt) / 2),
       heartbeat_(settings.heartbeat()),
       first_contact_(settings.first_contact()),
       members_(settings.size()) {
@@ -37,6 +38,12 @@ Watch::Watch(const Settings& settings, MemberId self, std::uint64_t life)
 void Watch::depend_on(MemberId member, Time now) {
   if (member == self_ || (peers_.size() >= kMaxPeers && !peers_.contains(member))) return;
   peers_.try_emplace(member, Peer{.heard = now}).first->second.needed = now;
+}
+
+void Watch::lose_patience(MemberId member, Time enough, Time now) {
+  Peer& peer = peers_.at(member);
+  if (!peer.neighbour || peer.fresh || now - std::max(peer.heard, peer.vouched) <= enough) return;
+  peer.heard = peer.vouched = std::min(peer.heard, now - timeout_ - Time{1});
 }
 
 void Watch::renew(MemberId member, Time now) {

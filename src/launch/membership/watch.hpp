@@ -53,9 +53,13 @@ class Watch {
   /// The member's host says that nothing listens on its port. Returns whether that is news.
   bool refused(MemberId member, Time now);
 
+  /// The ranks stand still. A neighbour that has been silent on all routes for `enough` then counts
+  /// as silent for a whole timeout.
+  void lose_patience(MemberId member, Time enough, Time now);
+
   /// Whether it is time to probe the peer by another route.
   [[nodiscard]] bool doubtful(const Peer& peer, Time now) const {
-    return now - peer.heard > timeout_ / 2;
+    return now - peer.heard > doubt_after_;
   }
   [[nodiscard]] bool silent(const Peer& peer, Time now) const {
     return now - peer.heard > timeout_;
@@ -87,6 +91,7 @@ class Watch {
   MemberId self_;
   std::uint64_t life_;
   Time timeout_;
+  Time doubt_after_;
   Time heartbeat_;
   Time first_contact_;
   int members_;

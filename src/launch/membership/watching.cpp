@@ -100,6 +100,12 @@ void Membership::check_peers() {
         peer.heard < in_round_.grew - settings_.timeout) {
       continue;
     }
+    // The full timeout spares a job that goes on. A halted one has nothing to lose but a restart.
+    const Time enough = settings_.timeout_of_a_halt;
+    if (enough < settings_.timeout && ranks_up_ && pulses_.in_run &&
+        known_.activity.position.step > 0 && stall_timer_.idle(now_) > enough / 2) {
+      watch_.lose_patience(member, enough, now_);
+    }
     if (watch_.dead(peer, now_)) {
       const std::string cause = !watch_.in_touch(now_) && settings_.size() > 2
                                     ? settings_.members[self_] + " was cut off"

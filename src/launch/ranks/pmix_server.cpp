@@ -196,6 +196,8 @@ void start(const Assignment& assignment, Handlers handlers) {
   // Open MPI 5 looks its local peers up under the server's own name, by default the host's.
   options.add(PMIX_HOSTNAME, assignment.hosts[assignment.seat]);
   options.add(PMIX_NODEID, assignment.seat);
+  // Otherwise each rank surveys the machine again, and moves to every core in turn to do so.
+  options.add(PMIX_SERVER_SHARE_TOPOLOGY, true, PMIX_BOOL);
   const pmix_data_array_t& array = options.finish();
   require(PMIx_server_init(&module, static_cast<pmix_info_t*>(array.array), array.size),
           "start its server");

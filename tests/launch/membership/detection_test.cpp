@@ -198,6 +198,45 @@ TEST_P(BusyNetwork, CostsNoSoundMachine) {
   EXPECT_EQ(cluster_.last_view().active.size(), members_ - 21);
 }
 
+TEST(Detection, AMachineThatHaltsTheRanksGetsTheShorterTimeout) {
+  for (int seed = 0; seed < 8; ++seed) {
+    Cluster cluster(seed % 2 == 0 ? 7 : 30, 2, seed);
+    cluster.settings.timeout = 10s;
+    cluster.settings.timeout_of_a_halt = 5s;
+    cluster.boot_all();
+    ASSERT_TRUE(cluster.run_until_step(5s));
+    // An idle member halts nothing, and one that others reach is alive.
+    cluster.pause(cluster.settings.size() - 1, 9s);
+    cluster.cut = [](MemberId from, MemberId to) { return from + to == 1; };
+    cluster.run_for(2s);
+    cluster.pause(3, 3s);
+    cluster.run_for(7s);
+    cluster.cut = [](MemberId, MemberId) { return false; };
+    cluster.run_for(5s + cluster.draw(1s));
+    EXPECT_EQ(cluster.views().size(), 1) << seed;
+    cluster.crash(2);
+    EXPECT_TRUE(cluster.run_until_step(7500ms)) << seed;
+    EXPECT_EQ(cluster.last_view().cause, "m2 went silent");
+    EXPECT_EQ(cluster.views().size(), 2);
+  }
+}
+
+TEST(Detection, TheWaitForAHolderOutlastsARestartButNotAnotherLoss) {
+  Running cluster(7, 2);
+  cluster.program.needs = 1;
+  cluster.crash(1);
+  cluster.run_for(17s);
+  cluster.fail_rank(0, Trouble::interference);
+  cluster.run_for(1s);
+  for (const MemberId member : {0, 5, 6}) EXPECT_GT(cluster.member(member).holders_awaited(), 10s);
+  cluster.crash(2);
+  cluster.run_for(8s);
+  EXPECT_LT(cluster.member(0).holders_awaited(), 3s);
+  cluster.program.needs.reset();
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.member(0).holders_awaited(), 0s);
+}
+
 TEST(Detection, NodesThatComeLateToAFirstStartWithOneDownAskNoMajority) {
   Cluster cluster(140, 2, 1);
   cluster.settings.patience = 40s;

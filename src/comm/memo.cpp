@@ -1,0 +1,78 @@
+#include "comm/memo.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <iterator>
+
+#include "base/environment.hpp"
+#include "pulse/page.hpp"
+
+namespace sbx::comm {
+namespace {
+
+using Bytes = std::vector<std::byte>;
+
+/// A survey's shots take turns in so many files for each topic.
+constexpr std::uint64_t kSlots = 64;
+
+/// A file has the bytes, and then their checksum with the key as its seed.
+class Memo {
+ public:
+  Memo(const std::string& roll, std::string_view topic, std::uint64_t key) : key_(key) {
+    if (!roll.empty()) path_ = fmt::format("{}.memo-{}-{}", roll, topic, key % kSlots);
+  }
+
+  [[nodiscard]] std::optional<Bytes> read() const {
+    std::ifstream file(path_, std::ios::binary);
+    const std::string text(std::istreambuf_iterator<char>(file), {});
+    std::uint64_t checksum = 0;
+    if (text.size() < sizeof checksum) return std::nullopt;
+    const auto bytes = std::as_bytes(std::span(text)).first(text.size() - sizeof checksum);
+    std::memcpy(&checksum, &text[bytes.size()], sizeof checksum);
+    if (checksum != base::checksum(bytes, key_)) return std::nullopt;
+    return Bytes(bytes.begin(), bytes.end());
+  }
+
+  /// If this fails, the next start only takes longer.
+  void write(const Bytes& bytes) const {
+    if (path_.empty()) return;
+    const std::string draft = fmt::format("{}.{}", path_, gettid());
+    const std::uint64_t checksum = base::checksum(bytes, key_);
+    std::ofstream(draft, std::ios::binary)
+        .write(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes))
+        .write(reinterpret_cast<const char*>(&checksum), sizeof checksum);
+    std::error_code ignored;
+    std::filesystem::rename(draft, path_, ignored);
+  }
+
+ private:
+  std::string path_;
+  std::uint64_t key_;
+};
+
+}  // namespace
+
+std::optional<Bytes> recall_or_take(const Communicator& comm, std::string_view topic,
+                                    std::uint64_t digest, const std::function<Bytes()>& take) {
+  const std::string roll = base::environment_text(pulse::kRollVariable);
+  std::array<std::uint64_t, 2> sums{digest, roll.empty() ? 0U : 1U};
+  comm.start_all_reduce(std::span<std::uint64_t>(sums), MPI_SUM).wait();
+  const Memo memo(roll, topic, sums[0]);
+  const std::optional<Bytes> own = memo.read();
+  const int holder =
+      sums[1] == 0 ? comm.size() : comm.all_reduce(own ? comm.rank() : comm.size(), MPI_MIN);
+  if (holder == comm.size()) {
+    memo.write(take());
+    return std::nullopt;
+  }
+  Bytes bytes = own.value_or(Bytes());
+  comm.broadcast(bytes, holder);
+  if (!own) memo.write(bytes);
+  return bytes;
+}
+
+}  // namespace sbx::comm

@@ -1,0 +1,122 @@
+// Where test steps are cheap, a run sums only one state in a few. It sees what it would with all.
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <random>
+#include <utility>
+#include <vector>
+
+#include "pond.hpp"
+#include "sbx/fft.hpp"
+
+namespace sbx::test {
+namespace {
+
+constexpr Index3 kGrid{32, 16, 32};
+constexpr std::int64_t kSteps = 260;
+
+Box home(const Options& options) {
+  int rank = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  return decompose(MPI_COMM_WORLD, kGrid, options, {Method::fft}).home(rank);
+}
+
+/// Waves in a filled box, with a source that differs from step to step.
+class Tank {
+ public:
+  Tank(const Options& options, float damping)
+      : run(MPI_COMM_WORLD, options),
+        box_(home(options)),
+        fft_(run, {kGrid, {1, 1, 1}, box_}),
+        laplacian_(fft_.plan(symbols::laplacian())),
+        u_(volume(box_.extent)),
+        v_(u_.size()),
+        force_(u_.size()) {
+    std::mt19937 random(box_.origin[0] + box_.origin[1]);
+    for (float& height : u_) height = std::normal_distribution<float>()(random);
+    for (auto [name, values] : {std::pair("u", &u_), std::pair("v", &v_)})
+      run.protect(
+          Field<float>{.name = name, .values = std::span(*values), .grid = kGrid, .box = box_});
+    run.no_inputs();
+    solver.last_step = kSteps;
+    solver.sources = [](std::int64_t n) {
+      return std::vector{std::sin(0.9 * static_cast<double>(n))};
+    };
+    solver.advance = [this, damping](auto amplitudes) {
+      ++calls;
+      laplacian_.apply(u_, force_);
+      v_[3] += static_cast<float>(amplitudes[0]);
+      v_[4] -= static_cast<float>(amplitudes[0]);
+      for (std::size_t i = 0; i < u_.size(); ++i) {
+        v_[i] = (1 - (i % 32 >= 24 ? damping : 0)) * v_[i] + kSpeed2 * force_[i];
+        u_[i] += v_[i];
+      }
+      v_[44] += std::exchange(damage, 0);
+    };
+    solver.energy = [this] {
+      laplacian_.apply(u_, force_);
+      double sum = 0;
+      for (std::size_t i = 0; i < u_.size(); ++i)
+        sum += v_[i] * v_[i] / kSpeed2 - (u_[i] - v_[i]) * force_[i];
+      return sum;
+    };
+  }
+
+  /// What `damage` on each rank puts the present state off by a tolerance.
+  float one_tolerance() {
+    return static_cast<float>(1e-3 * std::sqrt(total(solver.energy()) * kSpeed2 / total(1)));
+  }
+
+  Statistics solve() {
+    run.solve(solver);
+    return run.statistics();
+  }
+
+  Run run;
+  Solver solver;
+  float damage = 0;  ///< Of the next step.
+  int calls = 0;
+
+ private:
+  static constexpr float kSpeed2 = 0.05F;
+
+  Box box_;
+  Fft<float> fft_;
+  Operator<float> laplacian_;
+  std::vector<float> u_;
+  std::vector<float> v_;
+  std::vector<float> force_;
+};
+
+Options long_budget(const Folder* folder = nullptr) { return lossy_for(5000, folder); }
+
+TEST(Strides, DamageIsSeenAtEachPlace) {
+  for (const std::int64_t step : {200, 201, 202, 203, 259}) {
+    Tank tank(long_budget(), step % 2 == 0 ? 0 : 0.002F);
+    tank.solver.after_step = [&, left = 0.6F * tank.one_tolerance()](std::int64_t done) mutable {
+      if (done == step) tank.damage = std::exchange(left, 0);
+    };
+    EXPECT_GT(tank.solve().steps_given_up, 0) << step;
+  }
+}
+
+// A sum that failed would have its steps taken again.
+TEST(Strides, ASaveAtAnyPlaceTakesFewSteps) {
+  const Folder folder;
+  Tank tank(long_budget(&folder), 0);
+  int most_calls = 0;
+  tank.solver.after_step = [&](std::int64_t done) {
+    for (const std::int64_t step : {155, 156, 197, 199, 242})
+      if (done == step) tank.run.save_next();
+    if (const int calls = std::exchange(tank.calls, 0); done > 150)
+      most_calls = std::max(most_calls, calls);
+  };
+  const Statistics statistics = tank.solve();
+  EXPECT_EQ(statistics.why_exact, "");
+  EXPECT_EQ(statistics.steps_given_up, 0);
+  EXPECT_GT(statistics.error_estimate, 0);
+  EXPECT_LT(most_calls, 16);
+}
+
+}  // namespace
+}  // namespace sbx::test

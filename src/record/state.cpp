@@ -18,8 +18,32 @@ namespace {
 
 template <class T>
 double sum_of_squares(std::span<T> values) {
-  return std::transform_reduce(values.begin(), values.end(), 0.0, std::plus{},
-                               [](double value) { return value * value; });
+  constexpr std::size_t kLanes = 16;
+  std::array<double, kLanes> sums{};
+  const std::size_t whole = values.size() / kLanes * kLanes;
+  with_wide_vectors([&sums, values, whole] {
+    std::array<double, kLanes> own{};
+    for (std::size_t i = 0; i < whole; i += kLanes) {
+      for (std::size_t lane = 0; lane < kLanes; ++lane)
+        own[lane] += double{values[i + lane]} * values[i + lane];
+    }
+    sums = own;
+  });
+  for (const double value : values.subspan(whole)) sums[0] += value * value;
+  return std::reduce(sums.begin(), sums.end());
+}
+
+/// NaN counts as infinite.
+template <class T>
+T largest_of(std::span<T> values) {
+  using Bits = std::conditional_t<sizeof(T) == 4, std::int32_t, std::int64_t>;
+  Bits highest = 0;
+  with_wide_vectors([&highest, values] {
+    Bits own = 0;
+    for (const T value : values) own = std::max(own, std::bit_cast<Bits>(std::abs(value)));
+    highest = own;
+  });
+  return std::bit_cast<T>(std::min(highest, std::bit_cast<Bits>(static_cast<T>(INFINITY))));
 }
 
 /// The first of the `arrays` that has some of this memory, apart from `except`.
@@ -299,13 +323,9 @@ Sketch State::sketch() {
 
 std::vector<double> State::largest() {
   std::vector<double> largest(size());
-  for_each_stretch(
-      parts_, [&]<class T>(std::span<T> values, const Part& /*part*/, std::size_t array) {
-        largest[array] = std::transform_reduce(
-            values.begin(), values.end(), static_cast<T>(largest[array]),
-            [](T a, T b) { return std::max(a, b); },
-            [](T value) { return std::isnan(value) ? static_cast<T>(INFINITY) : std::abs(value); });
-      });
+  for_each_stretch(parts_, [&](auto values, const Part& /*part*/, std::size_t array) {
+    largest[array] = std::max<double>(largest[array], largest_of(values));
+  });
   comm_->start_all_reduce(std::span(largest), MPI_MAX).wait();
   return largest;
 }

@@ -51,7 +51,9 @@ def rms(*arrays: solver.Array) -> float:
 @pytest.mark.parametrize("keys", [
     {"grid": [64, 16, 32], "dt_s": 0.0022, "model": WATER},
     {"grid": [64, 16, 16], "dt_s": 0.0008, "laplacian": "fft"},
-], ids=["water", "rough_rock_by_fft"])
+    {"grid": [64, 16, 16], "dt_s": 0.0008, "laplacian": "fft", "tolerance": 4e-3,
+     "budget_steps": 800_000},
+], ids=["water", "rough_rock_by_fft", "as_a_benchmarks_window"])
 def test_the_cap_holds_where_the_loud_values_stay_at_home(
         tmp_path: Path, monkeypatch: pytest.MonkeyPatch, keys: solver.Keys) -> None:
     line = [source(160.0, 10.0 * y, 120.0) for y in range(16)]

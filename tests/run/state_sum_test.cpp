@@ -30,7 +30,8 @@ class Sums : public testing::Test {
  protected:
   Sums() {
     const Index3 grid{1, 1, std::ssize(values_)};
-    state_.add({.item = "u", .array = Array<T>(std::span(values_)), .grid = grid, .box = {{}, grid}});
+    state_.add(
+        {.item = "u", .array = Array<T>(std::span(values_)), .grid = grid, .box = {{}, grid}});
   }
 
   comm::Communicator comm_{MPI_COMM_WORLD};

@@ -58,7 +58,8 @@ void pack_rows(const Numbers& numbers, std::span<std::uint32_t> words) {
 }
 
 void unpack_rows(std::span<const std::uint32_t> words, Numbers& numbers) {
-  for_each_vector(words, [&](std::size_t i, auto own) HWY_ATTR { hn::Store(own, kSigned, &numbers[i]); });
+  for_each_vector(words,
+                  [&](std::size_t i, auto own) HWY_ATTR { hn::Store(own, kSigned, &numbers[i]); });
 }
 
 int add_rows(std::span<const std::uint32_t> words, const float* values, float factor, float dither,

@@ -1,6 +1,6 @@
 # Summing every lossy step
 
-Written by a model. The code is in `src/verify/energy`: `step_sum`, `state_sum` and `coded_state`.
+Written by a model. The code is in `src/verify/energy`. This entry describes 0.6, and [the next](a-cheap-sum.md) how the sum is kept now.
 
 ## The problem
 

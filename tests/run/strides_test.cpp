@@ -63,7 +63,7 @@ class Tank {
   }
 
   /// What `damage` on each rank puts the present state off by a tolerance.
-  float one_tolerance() {
+  [[nodiscard]] float one_tolerance() const {
     return static_cast<float>(1e-3 * std::sqrt(total(solver.energy()) * kSpeed2 / total(1)));
   }
 

@@ -28,19 +28,27 @@ The prototype took half the largest gain for the rms gain, and had no level for 
 Turning on one leg's noise at a time found it. `Model::harms` looked only at neighbours, but a weak mode that is trimmed between neighbours still reaches far blocks through the moments. It now counts all blocks, and the error is 2.5.
 Default runs were never wrong by this, since they measure each leg's price.
 
+**A second one.** I took the term's largest gain as a bound on what a projected mode passes on. For a Laplacian's lines that is three times too high, and for a corner it can be far too low.
+A corner's modes come times the strengths of both profiles, but 1 - e |k|^4 weighs their product by e, and not by e^2. With e = 1e-3 the error was **15.6** units against 3.0 raw. Each kind of mode now has its own gain, and it is 3.7.
+
 Errors against float64, in units of 2^-24 x the input's rms x the rms gain (`tests/run/round_off_operators.py`, 2 x 2 blocks of 48):
 
 | Operator | Raw | At round-off |
 | --- | --- | --- |
-| `Fft`, Laplacian | 1.72 | 1.81 |
-| k-space gradient; divergence | 2.31; 1.65 | 2.56; 2.03 |
-| `Derivatives`, second; by edges | 0.83 | 1.77; 1.44 |
+| `Fft`, Laplacian | 1.72 | 1.84 |
+| k-space gradient; divergence | 2.31; 1.65 | 2.55; 2.03 |
+| `Derivatives`, second; by edges | 0.83 | 1.76; 1.44 |
 | `Derivatives`, gradient; by edges | 1.41 | 2.56; 2.11 |
 
 The star alone, with no noise, gives 1.69 and 2.42 for the last two rows, since it transforms along all three axes. So the promise is stated against a 3D FFT, and not against the transposes.
 
 The edge route sends planes in the unit of the result, so each rank gives them the noise of its own box's norm. Summed over ranks that is the same, and takes no message.
 I did not do that for the star. A hub whose own block is quiet would send loud modes with next to no noise, and the cap on a block needs the sum anyway.
+
+## Eight corrected modes
+
+With noise so low, the modes that are not corrected limit the bulk, long before its cap does. So at round-off the strip codec corrects four pairs in place of two.
+By itself that raised the ratio of 900 steps at 192 x 192 x 32 from 25.5 to 33.9. The number of pairs is a parameter of the kernels, so default runs keep their bits and their speed.
 
 ## What it is built on
 

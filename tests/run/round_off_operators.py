@@ -19,7 +19,7 @@ GRID, SPACING = (PARTS[0] * SIDE, PARTS[1] * SIDE, 32), (2e-3, 3e-3, 2.5e-3)
 BOX = (comm.rank // PARTS[1] * SIDE, comm.rank % PARTS[1] * SIDE, 0), (SIDE, SIDE, GRID[2])
 OWN = tuple(slice(first, first + count) for first, count in zip(*BOX))
 K = np.ix_(*(2 * np.pi * np.fft.fftfreq(n, h) for n, h in zip(GRID, SPACING)))
-K2 = sum(k**2 for k in K)
+K2: Any = sum(k**2 for k in K)
 AHEAD = [1j * k * np.exp(0.5j * k * h) for k, h in zip(K, SPACING)]
 C_DT = 0.4 * min(SPACING)
 KAPPA = np.sinc(np.sqrt(K2) * C_DT / 2 / np.pi)
@@ -33,16 +33,25 @@ def by_lines(terms: list[sbx.Term], method: Any) -> Any:
     return lambda run: run.plan_derivatives(np.float32, GRID, SPACING, BOX, terms, method)
 
 
+def radial(symbol: Any) -> Any:
+    """`symbol` takes the square of |k| over its largest."""
+    term = sbx.FftTerm(radial=lambda k: float(symbol(k * k / K2.max())))
+    return by_fft(lambda fft: fft.plan([term])), [[symbol(K2 / K2.max())]]
+
+
 SECOND = [sbx.Term(axis=axis, derivative="second") for axis in range(3)]
 GRADIENT = [sbx.Term(target=axis, axis=axis, derivative="forward") for axis in range(3)]
 # Each has its plan, and the symbols from each input to each output.
-OPERATORS = {
+OPERATORS: dict[str, tuple[Any, list[list[Any]]]] = {
     "laplacian": (by_fft(lambda fft: fft.plan_laplacian()), [[-K2]]),
     "laplacian by edges": (by_fft(lambda fft: fft.plan_laplacian(), "edges"), [[-K2]]),
     "k-space gradient": (by_fft(lambda fft: fft.plan_gradient(0.5, C_DT)),
                          [[KAPPA * one] for one in AHEAD]),
     "k-space divergence": (by_fft(lambda fft: fft.plan_divergence(0.5, C_DT)),
                            [[KAPPA * one for one in AHEAD]]),
+    "radial, a weak damping": radial(lambda s: 1 - 1e-3 * s * s),
+    "radial, a high power": radial(lambda s: s**3),
+    "radial, a filter": radial(lambda s: np.exp(-4 * s)),
     "second derivatives": (by_lines(SECOND, "transposes"), [[-K2]]),
     "second derivatives by edges": (by_lines(SECOND, "edges"), [[-K2]]),
     "gradient": (by_lines(GRADIENT, "transposes"), [[one] for one in AHEAD]),

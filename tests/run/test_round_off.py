@@ -33,7 +33,8 @@ def test_an_operator_stays_within_twice_the_round_off_of_an_fft(
     found = json.loads(mpirun(command, machines).stdout)
     for name, (raw, _, lossy, share_sent) in found.items():
         is_by_fft = name.startswith(("laplacian", "k-space"))
-        assert lossy < (1.3 * raw if is_by_fft else 2 * found["laplacian"][0]), name
+        most = 1.5 * raw if name.startswith("radial") else 2 * found["laplacian"][0]
+        assert lossy < (1.3 * raw if is_by_fft else most), name
         assert share_sent < 0.7, name  # Of two steps, of which the first is exact.
 
 

@@ -44,8 +44,29 @@ double mean_square_strength(const Line<R>& line, std::span<const Range> blocks) 
   return sum / static_cast<double>(line.modes());
 }
 
-bool couples(const Term& term, int axis) {
-  return std::ranges::any_of(term.convolutions.at(axis), [](auto one) { return one.has_value(); });
+/// The most that an error in a projected mode adds to a term's result: for the modes of lines along
+/// x and y, and for corners. It is 0 where the term has none. Modes come times the strengths that
+/// their convolutions have in any term, which for a corner may be far less than its weight.
+template <class R>
+std::array<double, 3> gains_of_modes(const Symbols<R>& symbols, const Term& term) {
+  std::array<std::vector<double>, 2> strengths;
+  std::array<double, 3> gains{};
+  for (const int axis : {kX, kY}) {
+    for (std::int64_t profile = 0; const auto& place : term.convolutions.at(axis)) {
+      const double strength = place ? symbols.convolutions(axis)[*place].strength : HUGE_VAL;
+      strengths.at(axis).push_back(strength);
+      gains.at(axis) =
+          std::max(gains.at(axis), term.separation.strength(axis, profile++) / strength);
+    }
+  }
+  for (std::int64_t x = 0; x < std::ssize(strengths[kX]); ++x) {
+    for (std::int64_t y = 0; y < std::ssize(strengths[kY]); ++y) {
+      gains[2] = std::max(
+          gains[2], term.separation.strength_of_pair(x, y) / strengths[kX][x] / strengths[kY][y]);
+    }
+  }
+  for (double& gain : gains) gain *= term.separation.largest_gain();
+  return gains;
 }
 
 }  // namespace
@@ -55,7 +76,7 @@ Levels::Levels(const Symbols<R>& symbols, const std::array<Line<R>, 2>& lines, c
                const Routing& routing, const Wiring<R>& wiring, const Index3& grid) {
   const auto add = [this](std::size_t leg, Share share) {
     variances_.resize(std::max(variances_.size(), leg + 1));
-    variances_[leg].push_back(share);
+    if (std::isfinite(share.of_mean_square)) variances_[leg].push_back(share);
   };
   // The modes that get noise, for each value of a field: along x and y, and in corners.
   std::array<double, 3> density{0, 0, 1};
@@ -67,26 +88,31 @@ Levels::Levels(const Symbols<R>& symbols, const std::array<Line<R>, 2>& lines, c
     density[2] *= modes;
   }
 
-  std::vector<double> of_inputs(symbols.inputs(), HUGE_VAL);
+  // For each input: the variance in the modes of lines, and in corners.
+  std::vector<std::array<double, 2>> of_inputs(symbols.inputs(), {HUGE_VAL, HUGE_VAL});
   for (const Term& term : symbols.terms()) {
     const double half = square(run::kRoundOffNoise) * mean_square_gain(term.formula, grid) / 2;
-    const double x = couples(term, kX) ? density[kX] : 0;
-    const double y = couples(term, kY) ? density[kY] : 0;
-    const double corners = couples(term, kX) && couples(term, kY) ? density[2] : 0;
-    // A projected mode passes on its error times the term's largest gain, at most.
-    if (const double harm = (x + y + corners) * square(term.separation.largest_gain()); harm > 0)
-      of_inputs[term.in] = std::min(of_inputs[term.in], half / harm);
+    const auto gains = gains_of_modes(symbols, term);
+    double modes = 0;
+    for (std::size_t kind = 0; kind < gains.size(); ++kind)
+      modes += gains.at(kind) > 0 ? density.at(kind) : 0;
+    for (std::size_t kind = 0; kind < gains.size(); ++kind) {
+      double& variance = of_inputs[term.in].at(kind / 2);
+      if (modes * gains.at(kind) > 0)
+        variance = std::min(variance, half / modes / square(gains.at(kind)));
+    }
     // The outputs lack the gain of the transform back along z.
     const auto [legs, returned] = wiring.returns_of(term.out, density);
     for (const std::size_t leg : legs)
       add(leg, {term.in, returned > 0 ? half / returned / square(grid[kZ]) : 0});
   }
   for (std::size_t input = 0; input < symbols.inputs(); ++input) {
-    const double variance = std::isfinite(of_inputs[input]) ? of_inputs[input] : 0;
+    const auto [of_lines, of_corners] = of_inputs[input];
+    if (const auto leg = wiring.corner_leg_of(input)) add(*leg, {input, of_corners});
     for (const auto& [leg, whole_axis] : wiring.legs_of(input)) {
       const double harm =
           whole_axis ? mean_square_strength(lines.at(*whole_axis), mesh.cuts.at(*whole_axis)) : 1;
-      add(leg, {input, variance / harm});
+      add(leg, {input, of_lines / harm});
     }
   }
 }

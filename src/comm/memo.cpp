@@ -57,14 +57,17 @@ class Memo {
 }  // namespace
 
 std::optional<Bytes> recall_or_take(const Communicator& comm, std::string_view topic,
-                                    std::uint64_t digest, const std::function<Bytes()>& take) {
+                                    std::uint64_t digest, const std::function<Bytes()>& take,
+                                    bool may_recall) {
   const std::string roll = base::environment_text(pulse::kRollVariable);
-  std::array<std::uint64_t, 2> sums{digest, roll.empty() ? 0U : 1U};
+  std::array<std::uint64_t, 3> sums{digest, roll.empty() ? 0U : 1U, may_recall ? 0U : 1U};
   comm.start_all_reduce(std::span<std::uint64_t>(sums), MPI_SUM).wait();
-  const Memo memo(roll, topic, sums[0]);
+  const auto [key, with_files, refusing] = sums;
+  const Memo memo(roll, topic, key);
   const std::optional<Bytes> own = memo.read();
-  const int holder =
-      sums[1] == 0 ? comm.size() : comm.all_reduce(own ? comm.rank() : comm.size(), MPI_MIN);
+  const int holder = with_files == 0 || refusing > 0
+                         ? comm.size()
+                         : comm.all_reduce(own ? comm.rank() : comm.size(), MPI_MIN);
   if (holder == comm.size()) {
     memo.write(take());
     return std::nullopt;

@@ -11,5 +11,7 @@ inline constexpr const char* kSuccessionsVariable = "SBX_MEMBER_CHANGES";
 inline constexpr const char* kAbsentVariable = "SBX_MEMBERS_ABSENT";
 /// The seconds that earlier starts have waited for those.
 inline constexpr const char* kAwaitedVariable = "SBX_MEMBERS_AWAITED_S";
+/// 1 if the last start ended for a lost machine or rank, and not for a slow or stuck one.
+inline constexpr const char* kSameLinksVariable = "SBX_SAME_LINKS";
 
 }  // namespace sbx::pulse

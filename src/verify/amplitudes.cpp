@@ -25,7 +25,9 @@ double weight_of_source(std::size_t source) { return weight_of(scramble(source +
 
 }  // namespace
 
-Amplitudes::Amplitudes(Trial& trial) : trial_(&trial), projections_(trial.subject().last_step) {
+Amplitudes::Amplitudes(Trial& trial,
+                       const std::function<void(std::int64_t, std::span<const double>)>& also)
+    : trial_(&trial), projections_(trial.subject().last_step) {
   const comm::Communicator& comm = *trial.subject().comm;
   std::string complaint;
   trial.list_sources([&](std::int64_t n, std::span<const double> amplitudes) {
@@ -39,10 +41,12 @@ Amplitudes::Amplitudes(Trial& trial) : trial_(&trial), projections_(trial.subjec
       return;
     }
     for (std::size_t i = 0; i < amplitudes.size(); ++i) {
+      if (amplitudes[i] == 0) continue;  // Most are, in a long run.
       highs_[i] = std::max(highs_[i], amplitudes[i]);
       lows_[i] = std::min(lows_[i], amplitudes[i]);
       projections_[n].add(weight_of_source(i), amplitudes[i]);
     }
+    if (also) also(n, amplitudes);
     if (!std::isfinite(projections_[n].sum))
       complaint = fmt::format("sources gave an amplitude that is not finite for step {}", n);
   });
@@ -232,8 +236,21 @@ std::vector<std::uint8_t> Amplitudes::scales() const {
   return scales;
 }
 
-StepProjections Amplitudes::mark_with(const LocalSteps* steps,
-                                      std::span<const std::uint8_t> scales) const {
+// A source with no stored scale never fired then. If it does now, it counts as 1, and so shows.
+StepProjections Amplitudes::mark_amplitudes(Trial& trial, std::span<const std::uint8_t> scales) {
+  std::vector<Projection> sources(trial.subject().last_step);
+  std::ignore = Amplitudes(trial, [&](std::int64_t n, std::span<const double> amplitudes) {
+    for (std::size_t i = 0; i < amplitudes.size(); ++i) {
+      if (amplitudes[i] == 0) continue;
+      const double unit = i < scales.size() && scales[i] > 0 ? unit_of_scale(scales[i]) : 0;
+      sources[n].add(weight_of_source(i), unit > 0 ? amplitudes[i] / unit : 1);
+    }
+  });
+  return {std::move(sources)};
+}
+
+StepProjections Amplitudes::mark(const LocalSteps& steps,
+                                 std::span<const std::uint8_t> scales) const {
   const auto own = this->scales();
   std::vector<double> units(own.size(), 1);
   for (std::size_t i = 0; i < units.size() && !scales.empty(); ++i)
@@ -244,15 +261,15 @@ StepProjections Amplitudes::mark_with(const LocalSteps* steps,
   std::vector<std::int64_t> onsets(own.size(), kNever);
   const auto note = [&](std::int64_t n, std::span<const double> amplitudes) {
     for (std::size_t i = 0; i < std::min(units.size(), amplitudes.size()); ++i) {
+      if (amplitudes[i] == 0) continue;
       sources[n].add(weight_of_source(i), amplitudes[i] / units[i]);
       if (std::abs(amplitudes[i]) > tail * units[i]) onsets[i] = std::min(onsets[i], n);
     }
   };
   if (!empty()) trial_->list_sources(note);
-  if (steps == nullptr) return {std::move(sources)};
   trial_->subject().comm->broadcast(onsets, 0);
-  return {std::move(sources), project_places(*steps, units, onsets),
-          project_lone_sources(*steps, units, onsets)};
+  return {std::move(sources), project_places(steps, units, onsets),
+          project_lone_sources(steps, units, onsets)};
 }
 
 // In a step's sum, a loud source hides a faint one, which may be all that a receiver hears. Each

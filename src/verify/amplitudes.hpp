@@ -21,8 +21,9 @@ inline double unit_of_scale(std::uint8_t scale) { return std::exp2(2 * (scale - 
 class Amplitudes {
  public:
   /// Asks for those of every step. Throws `Exit::bad_input` unless they are finite, as many in each
-  /// step, and the same on every rank.
-  explicit Amplitudes(Trial& trial);
+  /// step, and the same on every rank. `also` sees each step's.
+  explicit Amplitudes(Trial& trial,
+                      const std::function<void(std::int64_t, std::span<const double>)>& also = {});
 
   [[nodiscard]] bool empty() const { return highs_.empty(); }
   /// For each step, of its amplitudes.
@@ -39,17 +40,12 @@ class Amplitudes {
   /// differ in their units, so each is taken on its scale: that in `scales`, or else its own. If
   /// there are none, as in a store of 0.3, all are 1.
   [[nodiscard]] StepProjections mark(const LocalSteps& steps,
-                                     std::span<const std::uint8_t> scales) const {
-    return mark_with(&steps, scales);
-  }
-  /// The amplitudes' part of `mark`, which takes no step.
-  [[nodiscard]] StepProjections mark_amplitudes(std::span<const std::uint8_t> scales) const {
-    return mark_with(nullptr, scales);
-  }
+                                     std::span<const std::uint8_t> scales) const;
+  /// The amplitudes' part of `mark` on a store's `scales`. It takes no step, and lists them once.
+  [[nodiscard]] static StepProjections mark_amplitudes(Trial& trial,
+                                                       std::span<const std::uint8_t> scales);
 
  private:
-  [[nodiscard]] StepProjections mark_with(const LocalSteps* steps,
-                                          std::span<const std::uint8_t> scales) const;
   struct Term {
     double factor;
     double probe;

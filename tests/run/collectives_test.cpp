@@ -96,6 +96,24 @@ TEST(Collectives, OfALaunchersRestartDoNotGrowWithItsInputs) {
   EXPECT_THROW(start(2, 0), Error);
 }
 
+TEST(Collectives, TimeTheLinkAgainOnlyIfItMayHaveCausedTheRestart) {
+  JobStarts job;
+  const auto of_a_plan = [&](const char* same_links) {
+    job.next(world_rank() == 0);
+    setenv("SBX_SAME_LINKS", same_links, 1);  // NOLINT(concurrency-mt-unsafe)
+    sbx::Run run(MPI_COMM_WORLD, {.steps = 10, .progress = nullptr});
+    const Layout layout = transpose(MPI_COMM_WORLD, slab(0), slab(2));
+    collectives = 0;
+    const auto plan = run.plan<float>(layout);
+    return collectives;
+  };
+  EXPECT_GT(of_a_plan("0"), 20);
+  EXPECT_GT(of_a_plan("0"), 20);
+  EXPECT_LE(of_a_plan("1"), 10);
+  // This stands for a later shot of the same start.
+  EXPECT_GT(of_a_plan("1"), 20);
+}
+
 TEST(Collectives, DoNotGrowWithTheStepsOfTheSources) {
   std::vector<int> counts;
   for (const std::int64_t steps : {400, 40'000}) {

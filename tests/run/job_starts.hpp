@@ -15,7 +15,8 @@ class JobStarts {
   JobStarts(const JobStarts&) = delete;
   JobStarts& operator=(const JobStarts&) = delete;
   ~JobStarts() {
-    for (const char* name : {"SBX_JOB", "SBX_JOB_START", "SBX_JOB_ROLL"}) unsetenv(name);
+    for (const char* name : {"SBX_JOB", "SBX_JOB_START", "SBX_JOB_ROLL", "SBX_SAME_LINKS"})
+      unsetenv(name);
   }
 
   /// Each rank has a launcher's files of its own. A spare's has none yet.

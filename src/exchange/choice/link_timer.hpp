@@ -20,7 +20,7 @@ class LinkTimer {
   /// Collective, and the same on every rank: the time for each byte that the busiest rank sends.
   LinkTiming time();
   /// The better of two timings, for when there are no steps yet to show up a hiccup.
-  double first_seconds_per_byte();
+  [[nodiscard]] double first_seconds_per_byte() const { return first_s_per_byte_; }
   /// The time that one message may take between machines.
   [[nodiscard]] double latency_s() const { return latency_s_; }
 
@@ -37,10 +37,11 @@ class LinkTimer {
   const comm::Communicator* comm_;
   Traffic out_;
   Traffic in_;
-  double all_bytes_;  ///< Of the busiest rank.
-  double bytes_;      ///< To rehearse with, as it turned out last time.
+  double all_bytes_ = 0;  ///< Of the busiest rank.
+  double bytes_;          ///< To rehearse with, as it turned out last time.
   double latency_s_ = 0;
   double last_overhead_s_ = 0;
+  double first_s_per_byte_ = 0;
 };
 
 /// Collective. The same timing with no plan yet: each rank sends to one on the next machine.

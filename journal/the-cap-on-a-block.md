@@ -1,5 +1,7 @@
 # The cap on a block
 
+> Since 0.7 the sum [travels during the step](the-sum-behind-the-step.md).
+
 The manual promises that a whole block errs by at most 2e-4 of the field's rms. [0.5 broke that](bugs/blocks-over-their-cap.md) wherever the tolerance allowed more plain noise than the cap.
 Lowering the noise is easy. Knowing the field's rms is not, since it is a sum over all ranks, and [steps should not wait for one](no-step-waits-for-a-sum.md).
 

@@ -71,6 +71,7 @@ void Recorder::chunk(const Identity& identity, const Frame& frame, const std::by
 
 void Recorder::exchange(const Identity& identity, const Tally& sent, const Tally& delivered) {
   open_files(identity.incarnation);
+  last_sequences_[identity.plan] = identity.sequence;
   // A checksum covers its frame's sequence number, so a sum hides no swap between exchanges.
   Window& window = windows_[identity.plan];
   window.last = identity;
@@ -79,6 +80,11 @@ void Recorder::exchange(const Identity& identity, const Tally& sent, const Tally
   if (++window.exchanges < detail_.window) return;
   write_window(window);
   windows_.erase(identity.plan);
+}
+
+void Recorder::withdraw(std::uint64_t plan) {
+  write_line(fmt::format(R"({{"event":"withdrawn","incarnation":{},"plan":{},"sequence":{}}})",
+                         incarnation_, plan, last_sequences_.at(plan)));
 }
 
 void Recorder::write_window(const Window& window) {

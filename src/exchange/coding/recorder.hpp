@@ -53,6 +53,8 @@ class Recorder {
              const Block& block, int value_bytes);
   /// Records that an exchange is finished on this rank.
   void exchange(const Identity& identity, const Tally& sent, const Tally& delivered);
+  /// Records that nothing of the plan's last exchange was used.
+  void withdraw(std::uint64_t plan);
 
  private:
   struct Window {
@@ -67,6 +69,7 @@ class Recorder {
   void open_files(std::uint64_t incarnation);
   void write_line(const std::string& line);
 
+  std::map<std::uint64_t, std::uint64_t> last_sequences_;  ///< By plan.
   std::filesystem::path folder_;
   int rank_;
   Detail detail_;

@@ -88,7 +88,7 @@ class Start:
             self._require(key[2] not in files, 4, f"{_describe(key)} was never sent")
 
     def _read(self, rank: int, file: Path) -> None:
-        records = list(_records(file))
+        records = [record for record in _records(file) if record["event"] != "withdrawn"]
         window = max((record.get("exchanges", 1) for record in records), default=1)
         last = self.finished[rank]
         for record in records:

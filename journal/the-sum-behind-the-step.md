@@ -1,0 +1,34 @@
+# The sum behind the step
+
+## The problem
+
+[The cap on a block](the-cap-on-a-block.md) goes by an rms over all ranks. In 0.6 each lossy use of an operator read its inputs once more, in scalar code, summed the squares over all ranks, and only then began to send.
+So every step had a barrier with an idle link on both sides. A simulation put that at 80 ms of a step on 1,000 machines. On 4 x 2 ranks of one busy host, a rank waited 13 ms for it in a step of 79, and the read took 2.
+
+Forecasts had been tried and dropped, since a standing wave beats any of them near its zeros. But that only shows that a forecast cannot be *trusted*.
+
+## The design
+
+Blocks are coded by a forecast. The true sum travels meanwhile, and is awaited just before the results are delivered. If it is under the forecast, nothing is delivered, and the use is taken again by the true value.
+
+- The client's inputs are untouched until the results are delivered, so the second try starts from them and needs no memory.
+- The first try is neither counted nor charged. Its bytes stay in the traffic, and its plans lose their histories. `SBX_HISTORY` marks it as `withdrawn`.
+- The forecast is the last rms, less three times its largest recent change and 0.1%. If that change is over 1%, there is none, and the use waits for the sum as before. So a swinging field keeps its bits, and is not taken twice.
+- Every choice follows from sums that have the same bits on all ranks, so no bit depends on who is late. Forecasts live and die with the histories, and test steps neither use nor change them.
+
+| Choice | Options | Why |
+| --- | --- | --- |
+| Where the squares are summed | In the pass along z; **after a band's cosines, while it is in the cache** | The cap also goes by the rms of what is *sent*, and hubs share a band by its cosines. The pass along z sees only the field's rms. The sum takes 0.4% of a step here, where the old read took 2.3% |
+| An early sum of the bands that leave whole, as a lower bound | Not built | Each round has a band or two of which a part stays. On 4 x 4 that is most of them, and the bound would cost bits or need a second sum |
+| Their precision | `float`, as in the prototype; **`double`** | A field of 1e-23 or 1e20 must keep its cap. It costs two conversions a vector |
+| When the sum starts | **After a rank's last cosines.** A rank that would wait takes later bands' cosines early | With a single round, as on large meshes, that is near the start of the exchange. The slowest rank has the total long before it needs it |
+| The tree | MPI's; **`comm::Sum`** | Two hops up to 33 machines, and four up to 1,057. It is checksummed |
+| The test | The largest declared bound against the true cap; **the forecast against the true rms** | It needs no maximum over the ranks. It may take a use again whose blocks were in fact under the cap |
+| The second try | Exact; **lossy** | An exact step takes about twenty times the bytes |
+
+A use with no forecast now takes all its cosines before the sum, in place of the read. So there is one way to measure, and the early transform along one axis is gone.
+
+## What went wrong
+
+- The first version took back only the star's own plans. But bricks become pencils by a plan of their own, inside the pass along z, and its second start would have counted as a new use. `Exchanger::attempt` now takes back whatever was started.
+- With the comparison taken out, the test's field that falls by 1,024 gave 115 times the error of the step before.

@@ -41,14 +41,19 @@ void SwapWatch::after_step(bool before_checkpoint) {
   for (std::size_t array = 0; array < state_->size(); ++array) {
     Sample now = sample(array);
     Sample& before = last_samples_[array];
-    now.digest = state_->digest(array);
-    if (before.samples.size() == now.samples.size()) {
+    const bool compares = before.samples.size() == now.samples.size();
+    const std::int64_t changed =
+        compares
+            ? std::transform_reduce(now.samples.begin(), now.samples.end(), before.samples.begin(),
+                                    std::int64_t{0}, std::plus{}, std::not_equal_to{})
+            : 0;
+    // The digest takes a pass over the array. After so many changes the samples alone tell whether
+    // this step and the next have rested, so any number serves that differs from the last.
+    now.digest = changed >= kManySamples ? before.digest + 1 : state_->digest(array);
+    if (compares) {
       auto& changes = changes_[array];
       std::shift_right(changes.begin(), changes.end(), 1);
-      changes[0] = {
-          std::transform_reduce(now.samples.begin(), now.samples.end(), before.samples.begin(),
-                                std::int64_t{0}, std::plus{}, std::not_equal_to{}),
-          now.digest != before.digest ? 1 : 0};
+      changes[0] = {changed, now.digest != before.digest ? 1 : 0};
     }
     before = std::move(now);
   }

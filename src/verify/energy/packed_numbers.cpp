@@ -13,6 +13,8 @@ HWY_BEFORE_NAMESPACE();
 namespace sbx::run::packed::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
+/// The hardware does not fetch ahead across pages.
+constexpr std::size_t kAhead = 1024;
 constexpr hn::CappedTag<std::uint32_t, 16> kWords;
 constexpr hn::RebindToSigned<decltype(kWords)> kSigned;
 constexpr hn::RebindToFloat<decltype(kWords)> kReals;
@@ -28,6 +30,7 @@ HWY_INLINE void for_each_vector(std::span<const std::uint32_t> words, const Visi
     const std::uint32_t* low = &words[row * bits / 32 * kColumns];
     const bool is_split = shift + bits > 32;
     for (std::size_t column = 0; column < kColumns; column += hn::Lanes(kWords)) {
+      __builtin_prefetch(low + column + kAhead);
       auto word = hn::ShiftRightSame(hn::LoadU(kWords, low + column), shift);
       if (is_split)
         word = word | hn::ShiftLeftSame(hn::LoadU(kWords, low + kColumns + column), 32 - shift);
@@ -68,6 +71,7 @@ int add_rows(std::span<const std::uint32_t> words, const float* values, float fa
   auto changes = hn::Zero(kSigned);  // Its highest bit is where a sum's sign begins.
   auto highest = hn::Zero(kSigned);
   for_each_vector(words, [&](std::size_t i, auto old) HWY_ATTR {
+    __builtin_prefetch(values + i + kAhead);
     const auto value = hn::LoadU(kReals, values + i) * hn::Set(kReals, factor);
     const auto whole = hn::NearestInt(value);
     // A float has too few digits for the dither, so that meets only the value's fraction.

@@ -66,3 +66,15 @@ I did not take the energy of the *difference*, which would be a sharper test: a 
 `JumpTest` needs a replay to clear a solver that jumps by itself, and a replay is a test step. Without one a false alarm costs a restart, so only large jumps count: 0.1% of the highest energy with a net input.
 With none, a sloppy energy may swing by its whole size, so the jump must be three times the highest, in steps whose sources are under 1e-6 of their own loudest. A `step(n)` hides its sources, and is then not watched.
 An energy that exchanges data is read only at saves, since one such reading sends as much as many steps.
+
+## Whole runs
+
+The manual has the figures. Over 50,000 steps the state was 1.08 times as far from float64 as the raw run by `fft`, and 0.96 times by `edges`. Before the lines got their true gain, it was 1.06 by `fft` and 1.03 by `transposes`.
+The shadow was measured before that too. I could not repeat the prototype's factors of 2 to 3 there, and the manual keeps them as the worst that was seen.
+
+The elastic solver by transposes missed 8 times raw in two of three runs: 8.1, 7.7 and 7.8 against raw's 529 s, of which 137 are raw's own checks. Against the other 392 s it is 5.8 to 6.0.
+Its 0.47 MB a step take 19 ms on the link, but a step took 47 to 50 ms on cores that were shared with other work. A profile was flat: the solver 19%, and no kernel of sbx's over 5%.
+By edges it shrank 16 times over the whole run, where the prototype's late steps shrank 37 times. I have not traced that.
+
+That profile had 2.2% in checksums. A run with no test steps hashed its whole state in every step, to see swapped buffers. Where a step has changed 24 of an array's 512 samples, they decide alone whether it or the next step has rested, so the hash is now skipped there.
+The gain was too small to show in that solver's time.

@@ -44,6 +44,20 @@ We had meant to build a better timing of the link. The last two rows say that ev
 
 The ranks of a machine already mix their peers, so turns gain nothing there, and may cost a little. A wider window or a quicker clock only resends more. The cap on the timing was not measured by itself.
 
+## All together
+
+One rank to a machine, with a queue of 1 MB. Each figure is a window of 10 to 13 s.
+
+| | 0.6 | Now |
+| --- | --- | --- |
+| 64 machines at 3 MB/s, timed at 0.36 of that | 1.97, 1.96 | **1.14, 1.18** |
+| 16 at 10 MB/s, timed at a third: the median of four steps | 2.60, earlier | 1.33; 1.64 on a busy host |
+| 48 at 2.5 MB/s, timed at 0.4, on a busy host | 1.70, 1.27 | 1.24, 1.37 |
+| The same with stalls | 1.53, 1.55 | 1.33, **1.78** |
+
+The last two rows ran at once on four cores, of which the hypervisor took a fifth, and show no gain. On 64 machines the resent segments rose from about 55 to 740 a window, since the links are now full.
+With no cap, raw steps of `bench/elastic` at 128^3 on four machines took 273 ms with turns and 278 without, step by step in one run.
+
 ## What lost
 
 **Grants from the receiver** won once without stalls, with 3.2 s a step against 4.2. With stalls they took 9.4 to 14 s against 8, since a stalled receiver grants nothing.

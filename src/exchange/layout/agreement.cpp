@@ -170,8 +170,11 @@ Agreed agree_on(const comm::Communicator& comm, const Layout& layout, int value_
     for_each_belief(mine, comm.rank(), value_bytes,
                     [&](int, std::uint64_t one) { balance ^= one; });
     agreed.grid = own_grid(mine);
+    for (const Block& block : mine.send)
+      agreed.most_sent += block.peer == comm.rank() ? 0 : volume(block.extent);
   }
-  std::array<std::int64_t, 4> most{agreed.grid[0], agreed.grid[1], agreed.grid[2], complaints};
+  std::array<std::int64_t, 5> most{agreed.grid[0], agreed.grid[1], agreed.grid[2], agreed.most_sent,
+                                   complaints};
   // Side by side, the two take the time of one.
   comm::Request balancing = comm.start_all_reduce(std::span(&balance, 1), MPI_BXOR);
   comm.start_all_reduce(std::span<std::int64_t>(most), MPI_MAX).wait();
@@ -182,6 +185,7 @@ Agreed agree_on(const comm::Communicator& comm, const Layout& layout, int value_
     comm.refuse_together(mismatch_complaint(comm, mine, value_bytes, misled));
   }
   agreed.grid = {most[0], most[1], most[2]};
+  agreed.most_sent = most[3];
   return agreed;
 }
 

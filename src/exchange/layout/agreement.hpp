@@ -22,7 +22,8 @@ struct Agreed {
   Layout layout;  ///< In ranks of the run, in order of peer, and without empty blocks.
   Positions send;
   Positions receive;
-  Index3 grid{};  ///< The least that holds every rank's blocks.
+  Index3 grid{};               ///< The least that holds every rank's blocks.
+  std::int64_t most_sent = 0;  ///< The values that any one rank sends to the others.
 };
 
 enum class Arrays : std::uint8_t { one_a_side, one_each };

@@ -212,3 +212,30 @@ in flight takes about 1 MB more.
 
 Lossy uses share that memory evenly, so a solver with many transposes sends more bits. If you can, raise
 `memory_bytes`: each further bit of history saves the loudest blocks of `bench/elastic` about 0.1 bit on the wire.
+
+## Edge modes wait for their checks too
+
+A run by `edges` was always lossy under `auto`, since its route differs from the exact one with no noise at all. On a fast link it paid for the prices, the sums, the audit and a twin, and saved nothing.
+`examples/elastic` on 96 x 48 x 48 cells took 20.0 s for 100 steps, where `off` took 6.6. It is now weighed like any other method, and takes exact transposes until compression pays.
+
+| 700 steps, four ranks, no cap, in turns on a busy host | Calls of the step | Seconds |
+| --- | --- | --- |
+| `off` | 971, 971, 971 | 18.6, 15.3, 14.0 |
+| `auto` | 980, 971, 971 | 22.0, 14.5, 13.5 |
+
+The host's noise is far over 3%, so the calls are the evidence. In the slow run of `auto`, busy cores had probably made the link read as slower.
+
+Test steps take the route that the run is expected to take when it starts. If they always went by edge modes, an exact run would hold both routes. If they never did, a run that becomes lossy would take its marks twice.
+The rule now also counts 16 raw steps for the exact data of the looks, the sums and the verdict, so a very short run on a slow link stays exact.
+
+## A late wavelet
+
+A Ricker with a delay of four periods rises through float32's subnormal numbers. By `edges`, the ledger booked the route's bias from the first step, on the floor of that range. The first energy was far under it, so the run started over exactly.
+
+| Option | Outcome |
+| --- | --- |
+| Exact steps until the run has energy | Not built. Every run by `edges` would plan the transposes for its first step |
+| No charge while the energy is 0 | Not built. An energy that is summed in float stays 0 long after the routes differ |
+| **Until there is energy, the operator looks at its input** | Chosen. Zeros go by edge modes and are not booked. Values under 2^-90 go exactly. It takes one reduction for each use in those steps |
+
+With delays of 1.5, 3, 4 and 6 periods, the traffic now falls 27.6, 20.6, 21.7 and 24.3 times. With four it fell 1.3 times.

@@ -56,7 +56,8 @@ def test_a_source_that_has_moved_is_seen_beside_another(
 LAYER = """
     last, (rho, c, h, bend) = int(words[0]), map(float, words[1:])
     grid, dt = (64, 8, 8), 0.12 * h / c
-    with sbx.exit_on_error(), sbx.Run(comm, steps=2000, checkpoint_folder="run") as run:
+    with sbx.exit_on_error(), sbx.Run(comm, steps=2000, checkpoint_folder="run",
+                                      compress="always") as run:
         box = run.decompose(grid, "transposes")
         x, y, z = np.ix_(*(np.arange(first, first + count) for first, count in zip(*box)))
         p, vx, vy, vz, memory_p, memory_v, *slopes = np.zeros((9, *box.extent), "f4")

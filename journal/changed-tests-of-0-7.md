@@ -54,3 +54,9 @@ This was a skim. It read the porters' lists of changed assertions, and searched 
 ## The pacer
 
 `Pacer.NeverStallsAndNeverOutrunsTheLinkWhenNothingArrives` held the clock of time between 0.5 and 0.8 of the timed speed. It now holds it between 0.1 and 0.2, since [that clock only starts the arrivals again](whole-blocks-at-link-speed.md). Its upper limit is stricter. The lower one is looser, so a new test asks what 0.6 failed: that a rank goes on within ten parcels' time when its arrivals stop, however much it has sent. The other cases now say that two ranks share the link, which keeps their windows.
+
+## Edge modes under `auto`, and the ladder's certificate
+
+`test_round_off_in_a_layer_is_no_bend_and_no_edit` now sets `compress = "always"`. Its small grid goes by edge modes, which [`auto` no longer takes on a fast link](auto.md#edge-modes-wait-for-their-checks-too). Its assertions are the same.
+
+`test_only_the_latest_are_kept` takes 19 models in place of 14. Each leaves two certificates for the whole run, and no longer three, so 14 did not fill the 32 places. Its assertion is the same.

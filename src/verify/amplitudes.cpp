@@ -23,6 +23,17 @@ constexpr std::int64_t kNever = INT64_MAX;
 
 double weight_of_source(std::size_t source) { return weight_of(scramble(source + 1)); }
 
+/// Whether the steps' sums are the store's to within what any one source may differ by.
+bool show_lone_sources(std::span<const Projection> answers, const StoredSums& stored) {
+  constexpr double kOrderOfSums = 0x1p-50;
+  double faintest = HUGE_VAL;
+  for (const double sum : stored.lone_sources) faintest = std::min(faintest, std::abs(sum));
+  return std::ranges::equal(answers, stored.answers, [=](const Projection& now, double then) {
+    return std::abs(now.sum - then) + kOrderOfSums * std::sqrt(now.squares) <=
+           kFloatShare / 4 * faintest;
+  });
+}
+
 }  // namespace
 
 Amplitudes::Amplitudes(Trial& trial,
@@ -249,8 +260,8 @@ StepProjections Amplitudes::mark_amplitudes(Trial& trial, std::span<const std::u
   return {std::move(sources)};
 }
 
-StepProjections Amplitudes::mark(const LocalSteps& steps,
-                                 std::span<const std::uint8_t> scales) const {
+StepProjections Amplitudes::mark(const LocalSteps& steps, std::span<const std::uint8_t> scales,
+                                 const StoredSums& stored) const {
   const auto own = this->scales();
   std::vector<double> units(own.size(), 1);
   for (std::size_t i = 0; i < units.size() && !scales.empty(); ++i)
@@ -268,15 +279,20 @@ StepProjections Amplitudes::mark(const LocalSteps& steps,
   };
   if (!empty()) trial_->list_sources(note);
   trial_->subject().comm->broadcast(onsets, 0);
-  return {std::move(sources), project_places(steps, units, onsets),
-          project_lone_sources(steps, units, onsets)};
+  auto answers = project_places(steps, units, onsets);
+  const bool are_known = !stored.lone_sources.empty() &&
+                         trial_->subject().comm->all(show_lone_sources(answers, stored));
+  return {std::move(sources), std::move(answers),
+          project_lone_sources(steps, units, onsets,
+                               are_known ? stored.lone_sources : std::span<const double>())};
 }
 
 // In a step's sum, a loud source hides a faint one, which may be all that a receiver hears. Each
 // takes a step of its own here, so a long list is not taken whole.
-std::vector<LoneSource> Amplitudes::project_lone_sources(
-    const LocalSteps& steps, std::span<const double> units,
-    std::span<const std::int64_t> onsets) const {
+std::vector<LoneSource> Amplitudes::project_lone_sources(const LocalSteps& steps,
+                                                         std::span<const double> units,
+                                                         std::span<const std::int64_t> onsets,
+                                                         std::span<const double> known) const {
   constexpr std::size_t kMostSources = 64;
   std::map<std::int64_t, std::vector<std::size_t>> by_onset;
   for (std::size_t i = 0; i < onsets.size(); ++i) by_onset[onsets[i]].push_back(i);
@@ -287,11 +303,14 @@ std::vector<LoneSource> Amplitudes::project_lone_sources(
   }
   if (chosen.empty()) return {};
   chosen.resize(std::min(chosen.size(), kMostSources));
-  const auto answers = steps.project_from_rest(chosen.size(), [&](std::size_t i) {
+  const auto fire = [&](std::size_t i) {
     std::vector<double> amplitudes(onsets.size());
     amplitudes[chosen[i]] = std::max(units[chosen[i]], kLeastUnit);
     trial_->advance(amplitudes);
-  });
+  };
+  std::vector<Projection> answers;
+  for (const double sum : known) answers.push_back({sum});
+  if (answers.size() != chosen.size()) answers = steps.project_from_rest(chosen.size(), fire);
   std::vector<LoneSource> lone;
   for (std::size_t i = 0; i < chosen.size(); ++i) lone.push_back({onsets[chosen[i]], answers[i]});
   return lone;

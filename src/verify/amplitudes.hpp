@@ -17,6 +17,12 @@ inline constexpr double kLeastUnit = 0x1p-64;
 /// See `Amplitudes::scales`.
 inline double unit_of_scale(std::uint8_t scale) { return std::exp2(2 * (scale - 128)); }
 
+/// Those of `StepProjections::answers` and `lone_sources`, on every rank.
+struct StoredSums {
+  std::span<const double> answers{};
+  std::span<const double> lone_sources{};
+};
+
 /// Every call is collective.
 class Amplitudes {
  public:
@@ -39,8 +45,9 @@ class Amplitudes {
   /// For each step, of its amplitudes and of where the sources act that fire first in it. Sources
   /// differ in their units, so each is taken on its scale: that in `scales`, or else its own. If
   /// there are none, as in a store of 0.3, all are 1.
-  [[nodiscard]] StepProjections mark(const LocalSteps& steps,
-                                     std::span<const std::uint8_t> scales) const;
+  /// The sources are not fired alone if each step's sum has all the digits of a store's.
+  [[nodiscard]] StepProjections mark(const LocalSteps& steps, std::span<const std::uint8_t> scales,
+                                     const StoredSums& stored = {}) const;
   /// The amplitudes' part of `mark` on a store's `scales`. It takes no step, and lists them once.
   [[nodiscard]] static StepProjections mark_amplitudes(Trial& trial,
                                                        std::span<const std::uint8_t> scales);
@@ -57,9 +64,10 @@ class Amplitudes {
   [[nodiscard]] std::vector<Projection> project_places(const LocalSteps& steps,
                                                        std::span<const double> units,
                                                        std::span<const std::int64_t> onsets) const;
-  [[nodiscard]] std::vector<LoneSource> project_lone_sources(
-      const LocalSteps& steps, std::span<const double> units,
-      std::span<const std::int64_t> onsets) const;
+  [[nodiscard]] std::vector<LoneSource> project_lone_sources(const LocalSteps& steps,
+                                                             std::span<const double> units,
+                                                             std::span<const std::int64_t> onsets,
+                                                             std::span<const double> known) const;
   [[nodiscard]] bool each_acts(const LocalSteps& steps) const;
   /// Whether the results of these steps add up to under `share` of the first.
   [[nodiscard]] bool cancel(const LocalSteps& steps, const std::vector<Term>& terms, double share,

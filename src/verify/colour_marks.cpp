@@ -58,8 +58,8 @@ class ColourProbes {
                std::size_t probed)
       : trial_(&trial), recipe_(&recipe), sizes_(sizes), probed_(probed), arrays_(sizes.size()) {}
 
-  void mark(Marks& marks, std::size_t first) {
-    take_first_colour();
+  bool mark(bool tries_star, Marks& marks, std::size_t first) {
+    take_first_colour(tries_star);
     set_own_aside(0);
     for (std::int64_t colour = 1; colour < kColours; ++colour) {
       const StateCopy norms = trial_->copy_state();
@@ -70,6 +70,7 @@ class ColourProbes {
     mark_norms(marks, first);
     add_own();
     mark_norms(marks, first + 2);
+    return is_sent_ ? by_star_ : tries_star;
   }
 
  private:
@@ -107,7 +108,9 @@ class ColourProbes {
       trial_->step(recipe_->step);
     };
     is_sent_ = is_sent_ || !trial_->try_silently(probe);
-    if (is_sent_) probe();
+    const auto before = trial_->exchanger().traffic().bytes_sent;
+    if (is_sent_) trial_->by_short_route(by_star_, probe);
+    bytes_sent_ = trial_->exchanger().traffic().bytes_sent - before;
     state.for_each([&]<class T>(std::span<T> values, std::size_t array) {
       const double unit = 1 / amplitude / sizes_[array];
       if (!is_marked(array)) return void(std::ranges::fill(values, 0));
@@ -117,11 +120,44 @@ class ColourProbes {
     });
   }
 
-  void take_first_colour() {
+  /// By array, how far the state is from `other`, in squares. The first colour's nodes are left
+  /// out, since the round-off of their own values would hide the operator's.
+  std::vector<double> distance_from(const StateCopy& other) {
+    other.add_to_state(-1);
+    std::vector<double> squares(arrays_.size());
+    for_each_marked([&](auto values, const Part& part, Heard& heard) {
+      for_each_of_colour(part, std::ssize(values), 0,
+                         [&](auto i, auto /*node*/) { values[i] = 0; });
+      double& sum = squares[&heard - arrays_.data()];
+      for (const double value : values) sum += value * value;
+    });
+    trial_->subject().comm->start_all_reduce(std::span(squares), MPI_SUM).wait();
+    return squares;
+  }
+
+  // The marks allow for the exact route's round-off, and a later start takes that route. So the
+  // star serves only if it is about as near to an exact step as that step's twin is.
+  void choose_route(const StateCopy& first, const StateCopy& twin) {
+    twin.put_back();
+    const auto own = distance_from(first);
+    const auto exact_bytes = bytes_sent_;
+    by_star_ = true;
+    answer(0, kTwinSize);
+    const auto across = distance_from(first);
+    const comm::Communicator& comm = *trial_->subject().comm;
+    // Exact blocks with many zeros are short too.
+    by_star_ =
+        comm.all_reduce(exact_bytes - 2 * bytes_sent_, MPI_SUM) > 0 &&
+        comm.all(std::ranges::equal(across, own, [](double a, double b) { return a <= 2 * b; }));
+    first.put_back();
+  }
+
+  void take_first_colour(bool tries_star) {
     answer(0, kTwinSize);
     const StateCopy twin = trial_->copy_state();
     answer(0, 1);
     const StateCopy first = trial_->copy_state();
+    if (tries_star && is_sent_) choose_route(first, twin);
     twin.merge_with_state(
         [](double a, double b) { return (std::abs(a) + std::abs(a - b)) * std::abs(a - b); });
     for_each_marked([](auto values, const Part& /*part*/, Heard& heard) {
@@ -195,14 +231,16 @@ class ColourProbes {
   std::span<const double> sizes_;
   std::size_t probed_;
   std::vector<Heard> arrays_;
-  bool is_sent_ = false;  ///< An earlier time level, for one, reaches no exchange.
+  bool by_star_ = false;
+  std::int64_t bytes_sent_ = 0;  ///< By the last probe.
+  bool is_sent_ = false;         ///< An earlier time level, for one, reaches no exchange.
 };
 
 }  // namespace
 
-void mark_by_colours(Trial& trial, const Recipe& recipe, std::span<const double> sizes,
-                     std::size_t probed, Marks& marks, std::size_t first) {
-  ColourProbes(trial, recipe, sizes, probed).mark(marks, first);
+bool mark_by_colours(Trial& trial, const Recipe& recipe, std::span<const double> sizes,
+                     std::size_t probed, bool tries_star, Marks& marks, std::size_t first) {
+  return ColourProbes(trial, recipe, sizes, probed).mark(tries_star, marks, first);
 }
 
 }  // namespace sbx::run

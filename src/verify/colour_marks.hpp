@@ -12,7 +12,9 @@
 namespace sbx::run {
 
 /// Puts four marks for each tile, from number `first` on. It takes six steps. Collective.
-void mark_by_colours(Trial& trial, const Recipe& recipe, std::span<const double> sizes,
-                     std::size_t probed, Marks& marks, std::size_t first);
+/// If it `tries_star`, one more shows whether the last four can take the short route. Returns
+/// whether the next array should try that.
+bool mark_by_colours(Trial& trial, const Recipe& recipe, std::span<const double> sizes,
+                     std::size_t probed, bool tries_star, Marks& marks, std::size_t first);
 
 }  // namespace sbx::run

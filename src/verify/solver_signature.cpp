@@ -89,8 +89,9 @@ class Experiment {
   /// Those of the answers, and those of the receivers.
   [[nodiscard]] std::pair<Marks, Marks> mark_answers(Trial& trial) const;
   /// Those of one probe's answers. It adds each draw to `heard`, unless the recipe is `by_colours`.
-  void mark_probe(Trial& trial, std::size_t number, Marks& answers,
-                  std::vector<Heard>& heard) const;
+  /// See `mark_by_colours` for `tries_star` and the result.
+  bool mark_probe(Trial& trial, std::size_t number, Marks& answers, std::vector<Heard>& heard,
+                  bool tries_star = false) const;
   [[nodiscard]] std::vector<Probe> probes() const;
   /// The receivers' alone, if the recipe `samples_probes`. It takes no step.
   [[nodiscard]] Marks mark_samples_of_probes(Trial& trial) const;
@@ -281,14 +282,15 @@ void Experiment::mark_norms(const StateCopy& round_off, const Probe& probe, Mark
   }
 }
 
-void Experiment::mark_probe(Trial& trial, std::size_t number, Marks& answers,
-                            std::vector<Heard>& heard) const {
+bool Experiment::mark_probe(Trial& trial, std::size_t number, Marks& answers,
+                            std::vector<Heard>& heard, bool tries_star) const {
   const Probe probe = probes()[number];
   if (!recipe_->by_colours || !probe.array) {
     mark_norms(take_norms(trial, probe, heard), probe, answers, number);
   } else if (!probe.half) {
-    mark_by_colours(trial, *recipe_, sizes_, *probe.array, answers, 2 * number);
+    return mark_by_colours(trial, *recipe_, sizes_, *probe.array, tries_star, answers, 2 * number);
   }
+  return tries_star;
 }
 
 std::pair<Marks, Marks> Experiment::mark_answers(Trial& trial) const {
@@ -436,8 +438,9 @@ void SolverSignature::take_certified_marks(Trial& trial) {
     return subject.certificates->issue(
         key, CertifiedMarks{answers_.numbers(), receivers_.numbers(), std::ssize(probes)});
   }
+  bool tries_star = trial.has_short_route() && trial.exchanger().compresses();
   for (std::vector<Heard> unused; done < std::ssize(probes);) {
-    experiment.mark_probe(trial, done++, answers_, unused);
+    tries_star = experiment.mark_probe(trial, done++, answers_, unused, tries_star);
     if (done == std::ssize(probes) || !probes[done].half)
       subject.certificates->issue(key, CertifiedMarks{answers_.numbers(), {}, done});
   }

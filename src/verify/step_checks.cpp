@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "verify/identity.hpp"
-#include "verify/ladder.hpp"
 
 namespace sbx::run {
 namespace {
@@ -319,6 +318,26 @@ bool StepChecks::bends_under(double lowest, const Sketch& answer) {
   return false;
 }
 
+// Repeated rungs may be compressed, if all that they send is linear in the state. That can only
+// raise their residual, which then brings the exact test.
+Sketch StepChecks::answer_on_rung(double amplitude, std::initializer_list<std::uint64_t> seeds,
+                                  bool by_short_route) {
+  Sketch response;
+  const auto take = [&] {
+    response =
+        trial_->response(source_, identity_->typical_step, identity_->sizes, amplitude, seeds);
+  };
+  exchange::Exchanger& exchanger = trial_->exchanger();
+  const bool may_compress = exchanger.takes_lossy_routes() && trial_->may_be_rough() &&
+                            identity_->keeps_no_exchange && identity_->local.exchanges > 0;
+  exchanger.coarsen(may_compress ? 64 * trial_->subject().precision : 0);
+  trial_->stage(
+      fmt::format("rung {}", amplitude), [&] { trial_->by_short_route(by_short_route, take); },
+      response);
+  exchanger.coarsen(0);
+  return response;
+}
+
 // Two relations cover four sizes and a sum. The sizes rise, so that a solver that is not linear is
 // spared the largest.
 bool StepChecks::climb_ladder(bool sources_are_known) {
@@ -333,28 +352,26 @@ bool StepChecks::climb_ladder(bool sources_are_known) {
         known ? std::clamp(over_own * own_amplitude_, least, std::max(most, least)) : even);
   };
   const Sketch lowest = take_typical_answer();
-  const Ladder::Rungs rungs{least, -between(0.5, 0x1p7), between(0.75, 0x1p14), most};
-  Ladder ladder(*trial_, *identity_, *findings_, source_, rungs);
-  ladder.seek_certificate(lowest);
+  const double first_rung = -between(0.5, 0x1p7);
   const bool is_bent = bends_under(least, lowest);
-  const auto holds = [&] {
-    top_rung_ = -rungs.first;
-    if (is_bent || !is_round_off(ladder.first() - lowest)) return false;
+  const auto holds = [&](bool by_short_route) {
+    top_rung_ = -first_rung;
+    if (is_bent) return false;
+    const Sketch first = answer_on_rung(first_rung, {1}, by_short_route);
+    if (!is_round_off(first - lowest)) return false;
     top_rung_ = most;
-    const double round_off = energy_of(ladder.residual()) / 4;  // Two probes, and their sum.
+    const Sketch both = first + answer_on_rung(between(0.75, 0x1p14), {2}, by_short_route);
+    const Sketch residual = both - answer_on_rung(most, {1, 2}, by_short_route);
+    const double round_off = energy_of(residual) / 4;  // Two probes, and their sum.
     note_round_off(round_off);
     // The lowest rung shows an exact route that rounds more, past the scatter of two sketches.
-    if (ladder.takes_short_route() && energy_of(ladder.first() - lowest) / 2 > 2 * round_off)
-      return false;
-    return is_round_off(ladder.residual());
+    if (by_short_route && energy_of(first - lowest) / 2 > 2 * round_off) return false;
+    return is_round_off(residual);
   };
-  bool linear = holds();
-  if (!linear && ladder.takes_short_route()) {
-    ladder.take_exact_route();
-    linear = holds();
-  }
+  // Only the exact route can show that the step is not linear.
+  const bool linear = (trial_->has_short_route() && holds(true)) || holds(false);
   // A sick machine may have been the cause.
-  linear ? ladder.certify() : trial_->subject().stages->discard();
+  if (!linear) trial_->subject().stages->discard();
   if (!linear || std::ranges::max(findings_->outputs) != 0) samples_.reset();
   trial_->stage("same source", [this] { require_same_source(); });
   if (!linear) require_replay(change(true) - change(true));
@@ -433,14 +450,19 @@ Tiles StepChecks::take_tiles(std::int64_t n) {
 // The readings are of a louder probe. Samples that follow the arrays need no step for that.
 void StepChecks::take_samples() {
   constexpr double kClose = 1e-6;
+  constexpr double kMostSourceOverProbe = 64;
   const Subject& subject = trial_->subject();
   const std::int64_t receivers = count_receivers(subject);
   if (receivers == 0) return;
-  const Sketch plain = sketch_of_samples(subject, receivers) - samples_of_source_;
+  const Sketch plain = sketch_of_samples(subject, receivers);
   state_->scale(kReadingOverTheSource);
   const Sketch louder = sketch_of_samples(subject, receivers);
   state_->scale(1 / kReadingOverTheSource);
-  if (alike(kReadingOverTheSource * plain, louder, kClose)) samples_ = louder;
+  // A receiver may be so near a source that the probe is lost in the round-off of that.
+  const Sketch of_probe = plain - samples_of_source_;
+  if (alike(kReadingOverTheSource * plain, louder, kClose) &&
+      samples_of_source_.norm(0) <= kMostSourceOverProbe * of_probe.norm(0))
+    samples_ = kReadingOverTheSource * of_probe;
 }
 
 double StepChecks::probe_squares(std::size_t array) const {

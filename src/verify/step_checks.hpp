@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <initializer_list>
 #include <optional>
 #include <string>
 #include <vector>
@@ -73,6 +74,9 @@ class StepChecks {
   [[nodiscard]] std::optional<double> rung_under(double lowest) const;
   /// Whether there is such a rung, and the step's answer there is not that on the `lowest`.
   bool bends_under(double lowest, const Sketch& answer);
+  /// Less the source, and per unit of the probe.
+  Sketch answer_on_rung(double amplitude, std::initializer_list<std::uint64_t> seeds,
+                        bool by_short_route);
   void load_start();
   /// While the arrays hold the typical step's answer to a probe.
   void open_passed_stages();

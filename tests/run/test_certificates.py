@@ -111,5 +111,5 @@ def test_machines_agree_though_one_has_lost_its_disk(tmp_path: Path, alone: Shot
 
 
 def test_only_the_latest_are_kept(tmp_path: Path) -> None:
-    shoot(tmp_path / "model", 1, *(edit / 100 for edit in range(14)))
+    shoot(tmp_path / "model", 1, *(edit / 100 for edit in range(19)))
     assert len(files_in(tmp_path)) == 32 + 2 * 4

@@ -54,6 +54,22 @@ TEST(Witness, ShowsASoftCellOfEachColour) {
   }
 }
 
+// A lossy run takes its marks by the star, and a resume that rounds otherwise by whole blocks.
+TEST(Witness, ShowsASoftCellByTheStarAndLetsOtherRanksBy) {
+  const Folder folder;
+  const auto start = [&](MPI_Comm comm, bool other_order, float factor) {
+    Basin<float> basin(lossy_for(kSteps, &folder),
+                       {.side = 96, .way = Way::fft, .other_order = other_order}, comm);
+    if (world_rank() == 0) basin.c2[100] *= 0.01F * factor;
+    return failure_of([&] { basin.run_to(40); });
+  };
+  EXPECT_THAT(start(MPI_COMM_WORLD, false, 1), IsEmpty());
+  EXPECT_THAT(start(MPI_COMM_WORLD, true, 1.001F), HasSubstr("another model"));
+  const Team team(2);
+  if (team.comm == MPI_COMM_NULL) return;
+  EXPECT_THAT(start(team.comm, true, 1), IsEmpty());
+}
+
 TEST(AJudgedRun, IsPricedOnOtherRanksOnlyIfItGoesOn) {
   const Folder folder;
   Basin<double>(lossy_for(400, &folder), {}).run_to(200);

@@ -60,3 +60,4 @@ This was a skim. It read the porters' lists of changed assertions, and searched 
 `test_round_off_in_a_layer_is_no_bend_and_no_edit` now sets `compress = "always"`. Its small grid goes by edge modes, which [`auto` no longer takes on a fast link](auto.md#edge-modes-wait-for-their-checks-too). Its assertions are the same.
 
 `test_only_the_latest_are_kept` takes 19 models in place of 14. Each leaves two certificates for the whole run, and no longer three, so 14 did not fill the 32 places. Its assertion is the same.
+| A field with a weight of 0 said that it was lossless, and now says nothing | Needed. [Only that value is kept exact](rounding-real-models.md) |

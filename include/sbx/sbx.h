@@ -181,7 +181,8 @@ typedef enum sbx_norm {
   SBX_NORM_RELATIVE, /* Each real is within `bound` times its own size. */
   SBX_NORM_L2,       /* The error's L2 norm is within `bound` times the array's. */
   SBX_NORM_GRADIENT, /* The same for the L2 norm of the gradient. Real fields only. */
-  SBX_NORM_ENERGY    /* `sum(weight * |error|^2)` is paid from the run's budget. */
+  SBX_NORM_ENERGY,   /* `sum(weight * |error|^2)` is paid from the run's budget. */
+  SBX_NORM_AUTOMATIC /* The same with no weights, which sbx measures. */
 } sbx_norm;
 
 /* An array that is dense over this rank's `box` of `grid`. Members left at zero mean lossless. */

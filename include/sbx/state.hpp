@@ -132,6 +132,9 @@ enum class Norm {
   l2,        ///< The error's L2 norm is within `bound` times the array's.
   gradient,  ///< The same for the L2 norm of the gradient.
   energy,    ///< `sum(weight * error^2)` is paid from the run's budget; `bound` is unused.
+  /// A field's error is paid from that budget too, by what sbx measures it to do. It is lossless
+  /// where that cannot be shown, and in any array that gives the state nothing, such as a result.
+  automatic,
 };
 
 /// Some places along each axis of a grid, in any order.
@@ -141,14 +144,14 @@ inline Index3 extent_of(const Indices& indices) {
   return {std::ssize(indices[0]), std::ssize(indices[1]), std::ssize(indices[2])};
 }
 
-/// Any other array, dense over `box`. A velocity and pressure pair is fields under `Norm::energy`.
+/// Any other array, dense over `box`.
 template <class T>
 struct Field {
   std::string name;
   Array<T> values;
   Index3 grid{};
   Box box{};
-  Norm norm = Norm::lossless;
+  Norm norm = Norm::automatic;
   double bound = 0;
   /// A restart then keeps the plain sum. It is off since that costs a bit a value under
   /// `Norm::relative`, and replaces the weighted sum under `Norm::energy`. Turn it on if the step

@@ -108,7 +108,7 @@ void BoxedField<T>::connect() {
                      std::ssize(field_.values) == volume(extent_of(indices));
   const bool once = comm_->all_reduce(std::ssize(field_.values), MPI_SUM) == volume(field_.grid);
   comm_->refuse_together(
-      sound && once && field_.norm == Norm::lossless
+      sound && once && (field_.norm == Norm::lossless || field_.norm == Norm::automatic)
           ? ""
           : field_.name +
                 ": a field with indices must be lossless, and have one value for each "

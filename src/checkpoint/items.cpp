@@ -7,6 +7,7 @@
 #include <array>
 #include <cmath>
 #include <limits>
+#include <numeric>
 #include <utility>
 
 #include "base/checksum.hpp"
@@ -167,6 +168,24 @@ bool is_changed(const auto& item, const std::map<std::string, std::uint64_t>& me
   return medium != media.end() && medium->second != digest_of_medium(item);
 }
 
+/// `allowed`, and the error in the result, are this rank's part of an energy in the items' unit.
+template <class T>
+codec::EncodedField encode_measured(Field<T> field, const MeasuredArray& measured, double allowed) {
+  codec::Pins pins = measured.pins.value();
+  if (field.norm == Norm::energy) {
+    for (std::int64_t i = 0; i < std::ssize(field.values); ++i) {
+      if (field.weights[field.weights.size() == 1 ? 0 : i] == 0) pins.add(i);
+    }
+    return codec::encode_field(field, allowed, pins);
+  }
+  // The codec spreads its error evenly, so any node's weight is as good as the mean.
+  const double weight = measured.cost / static_cast<double>(volume(field.grid));
+  field.norm = Norm::l2;
+  auto coded = codec::encode_field(field, allowed / weight, pins);
+  coded.error *= weight;
+  return coded;
+}
+
 template <class T>
 void decode(const WavePair<T>& pair, std::span<const std::byte> section) {
   codec::decode_field(section, pair.box, pair.u, pair.u_previous);
@@ -187,7 +206,11 @@ Items::Items(Any item) : exact_(true) {
 void Items::add(Any item) {
   std::visit(
       [&](auto& any) {
-        if constexpr (requires { any.weights; }) own_weights_.push_back(weigh_both_parts(any));
+        if constexpr (requires { any.weights; }) {
+          own_weights_.push_back(weigh_both_parts(any));
+          // It is rounded only once it is among the measured arrays.
+          if (any.norm == Norm::automatic) any.norm = Norm::lossless;
+        }
         const auto [described, box] = describe(any);
         if (std::ranges::count(wants_.items, any.name, &Item::name) > 0) {
           throw Error(Exit::bad_input, fmt::format("two protected items are named {}", any.name));
@@ -312,15 +335,32 @@ double Items::energy_floor(std::span<const double> floors) const {
   return sum;
 }
 
+const MeasuredArray* Items::measured(const std::string& name) const {
+  const auto found = measured_.find(name);
+  return found != measured_.end() && found->second.is_rounded() ? &found->second : nullptr;
+}
+
+bool Items::is_exact(const std::string& name) const {
+  const auto found = measured_.find(name);
+  return exact_ || exact_names_.contains(name) ||
+         (found != measured_.end() && found->second.stays_lossless());
+}
+
 std::vector<double> Items::limits(std::span<const double> floors, double error_energy) const {
-  const auto is_lossy = [&](std::size_t i) {
-    return !exact_ && !exact_names_.contains(wants_.items[i].name);
-  };
-  int payers = 0;
-  for (std::size_t i = 0; i < items_.size(); ++i)
-    payers += is_charged(items_[i]) && is_lossy(i) ? 1 : 0;
-  const double allowed =
-      std::min(error_energy / unit_, codec::error_that_keeps(energy_floor(floors)));
+  double floor = energy_floor(floors);
+  std::vector<double> shares(items_.size());
+  for (std::size_t i = 0; i < items_.size(); ++i) {
+    const Item& item = wants_.items[i];
+    const MeasuredArray* own = measured(item.name);
+    if (!is_charged(items_[i]) && own == nullptr) continue;
+    if (!is_charged(items_[i]) && own->has_energy) {
+      // This is only an estimate. But `error_energy` keeps the solver's own energy too.
+      floor += floors[i] * own->cost / static_cast<double>(volume(item.grid));
+    }
+    if (!is_exact(item.name)) shares[i] = own != nullptr ? own->share : 1;
+  }
+  const double all_shares = std::reduce(shares.begin(), shares.end());
+  const double allowed = std::min(error_energy / unit_, codec::error_that_keeps(floor));
 
   std::vector<double> limits(items_.size());
   for (std::size_t i = 0; i < items_.size(); ++i) {
@@ -331,8 +371,8 @@ std::vector<double> Items::limits(std::span<const double> floors, double error_e
       }
       return 0.0;
     };
-    if (!is_lossy(i)) continue;
-    limits[i] = is_charged(items_[i]) ? allowed / payers : std::visit(stated, items_[i]);
+    if (is_exact(wants_.items[i].name)) continue;
+    limits[i] = shares[i] > 0 ? allowed * shares[i] / all_shares : std::visit(stated, items_[i]);
   }
   return limits;
 }
@@ -342,7 +382,13 @@ template <class Array>
 codec::EncodedField Items::encode_array(Array array, double limit, bool exact) const {
   if (volume(array.box.extent) == 0) return {};
   if constexpr (requires { array.norm; }) {
-    if (exact || exact_ || exact_names_.contains(array.name)) array.norm = Norm::lossless;
+    if (exact || is_exact(array.name)) {
+      array.norm = Norm::lossless;
+    } else if (const MeasuredArray* own = measured(array.name)) {
+      auto field = encode_measured(array, *own, codec::share_of(limit, array.box, array.grid));
+      field.error *= unit_;
+      return field;
+    }
     array.bound = share_of_bound(array.norm, array.bound, shares_spent_);
   }
   auto field = codec::encode_field(array, codec::share_of(limit, array.box, array.grid));
@@ -390,9 +436,11 @@ double Items::round_trip(std::span<const double> floors, double error_energy) co
   for (std::size_t i = 0; i < items_.size(); ++i) {
     const auto pass = [&](const auto& any) {
       if constexpr (!kIsBytes<decltype(any)>) {
+        if (is_exact(any.name)) return;
         const auto field = encode_array(any, limit[i]);
         if (field.max_error > 0) decode(any, field.bytes);
-        error += field.error;
+        const MeasuredArray* own = measured(any.name);
+        if (own == nullptr || own->has_energy) error += field.error;
       }
     };
     if (!images_.contains(wants_.items[i].name)) visit_dense(pass, items_[i], CopyBack::yes);

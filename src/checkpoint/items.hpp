@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "checkpoint/boxed_copy.hpp"
+#include "checkpoint/measured_arrays.hpp"
 #include "checkpoint/protocol/participant.hpp"
 #include "checkpoint/spectra.hpp"
 #include "codec/field/field_codec.hpp"
@@ -57,6 +58,7 @@ class Items {
   /// The same, and it takes their values along. Loaded bytes may say which buffer is which.
   void relocate_with_values();
   void make_exact(const std::string& name) { exact_names_.insert(name); }
+  MeasuredArrays& measured_arrays() { return measured_; }
   /// That lossless field is no state, so it is saved whatever it holds, and no test rounds it.
   void note_image(const std::string& name) { images_.insert(name); }
   /// The client's energy for one unit of the items' own.
@@ -71,7 +73,8 @@ class Items {
   /// `error_energy`, and the errors in the result, are in the client's units. With none, all
   /// items are exact, whatever their own bounds.
   Coded encode(std::span<const double> floors, std::optional<double> error_energy) const;
-  /// Leaves the arrays as a save and a restore would. Returns this rank's part of the error energy.
+  /// Leaves the arrays as a save and a restore would. Returns this rank's part of the error energy
+  /// in those that have any.
   double round_trip(std::span<const double> floors, double error_energy) const;
 
   /// Writes what overlaps this rank's boxes. Bytes go only to the `heir` of the piece.
@@ -95,6 +98,9 @@ class Items {
   bool has_medium_changed() const;
 
  private:
+  /// Null unless the field is rounded by what was measured.
+  const MeasuredArray* measured(const std::string& name) const;
+  bool is_exact(const std::string& name) const;
   /// What each item's squared error may be, over the whole grid.
   std::vector<double> limits(std::span<const double> floors, double error_energy) const;
   template <class Array>
@@ -102,6 +108,7 @@ class Items {
 
   bool exact_;
   std::set<std::string> exact_names_;
+  MeasuredArrays measured_;
   std::set<std::string> images_;
   double unit_ = 1;
   std::vector<Any> items_;

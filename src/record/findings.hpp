@@ -326,6 +326,9 @@ struct Findings {
   /// Since version 14. In some `odd_steps` a use carries other data, so its noise cannot be shaped.
   bool cargo_varies = false;
   Preview preview{};  ///< Since version 14.
+  /// Since version 15. For each array, its `checkpoint::MeasuredArray::cost`, or -1 if its weights
+  /// round it. It is empty if none has been measured.
+  std::vector<double> rounding_costs{};
 
   /// What takes a look at every step to find.
   static auto of_all_steps(auto& s) {
@@ -335,7 +338,7 @@ struct Findings {
   /// What takes noise to find.
   static auto of_noise(auto& s) {
     return std::tie(s.layout, s.round_off_law, s.conserves, s.costs, s.orders, s.price_reading,
-                    s.bands, s.spread, s.growth, s.losses.wall_rate, s.item_unit);
+                    s.bands, s.spread, s.growth, s.losses.wall_rate, s.item_unit, s.rounding_costs);
   }
   static auto fields(auto& s) {
     return std::tie(s.first_lossy_step, s.period, s.odd_steps, s.loudest_step, s.quiet_steps,

@@ -12,6 +12,7 @@
 #include "verify/local_signature.hpp"
 #include "verify/noise_checks.hpp"
 #include "verify/pricer.hpp"
+#include "verify/rounding.hpp"
 
 namespace sbx::run {
 
@@ -28,6 +29,7 @@ bool Checks::stored_prices_hold(Recorder* recorder) {
   bool hold = findings && findings->why_exact.empty() &&
               (recorder == nullptr || !recorder->wants_noise()) &&
               subject_.last_step <= findings->last_step &&
+              fit_the_norms(subject_, findings->rounding_costs) &&
               (!steps_ || (steps_->why_exact.empty() &&
                            Findings::of_all_steps(*steps_) == Findings::of_all_steps(*findings)));
   if (!hold) return false;

@@ -8,6 +8,7 @@
 
 #include "record/allotment.hpp"
 #include "verify/noise_checks.hpp"
+#include "verify/rounding.hpp"
 #include "verify/step_checks.hpp"
 
 namespace sbx::run {
@@ -20,6 +21,8 @@ constexpr std::int64_t kMostStepsToFollow = 256;
 constexpr double kTravelNoise = 4e-5;
 /// An error that may grow by more than this factor in energy is not worth a budget.
 constexpr double kMostGrowth = 16;
+/// The exchanges pay for a checkpoint's rise too. So fields that sbx chose to round may have less.
+constexpr double kMostMeasuredGrowth = 3;
 /// A scheme's shortest waves grow this much faster than all do on average.
 constexpr double kFastestOverMean = 8;
 
@@ -87,9 +90,13 @@ std::optional<double> NoiseChecks::charge_rise(bool stores, Recorder* recorder) 
   }
   // Checkpoints are tested even with no store, so that having one changes no bit of the run.
   if (findings_->costs.empty() && !stores) return {};
+  const double least_unit = measure_rounding_costs();
+  auto& rounding_costs = findings_->rounding_costs;
+  const bool has_pins = std::ranges::any_of(rounding_costs, [](double cost) { return cost != 0; });
   auto checkpoint = checkpoint_error();
-  // An error in every array that has energy reaches all that round-off does.
-  bool covers_round_off = checkpoint && fills_the_state();
+  if (checkpoint && has_pins) findings_->item_unit = std::max(findings_->item_unit, least_unit);
+  // An error in every value that has energy reaches all that round-off does.
+  bool covers_round_off = checkpoint && !has_pins && fills_the_state();
   if (findings_->costs.empty() && !checkpoint) {
     if (recorder == nullptr) return {};
     // An exact start has no noise of its own to stand for what earlier starts left.
@@ -100,7 +107,13 @@ std::optional<double> NoiseChecks::charge_rise(bool stores, Recorder* recorder) 
   }
 
   const auto load = [&] { load_errors(checkpoint); };
-  Course course = follow(load, kMostGrowth, recorder);
+  Course course = follow(load, has_pins ? kMostMeasuredGrowth : kMostGrowth, recorder);
+  if (has_pins && !(noise_rise(course) <= kMostMeasuredGrowth)) {
+    checkpoint.reset();
+    std::ranges::fill(rounding_costs, 0);
+    findings_->item_unit = followed_.save_scale = 0;
+    return charge_rise(stores, recorder);
+  }
   if (!(noise_rise(course) <= kMostGrowth) && checkpoint) {
     checkpoint.reset();
     covers_round_off = false;
@@ -192,7 +205,9 @@ double NoiseChecks::round_off_rise() {
 // It is what rounding would add to a state that noise has made. As in real arithmetic, a zero gets
 // none and equal values get the same, so the stresses in a water layer stay a pressure.
 void NoiseChecks::load_round_off(double share) {
-  load_priced_errors(false);
+  MeasuredRounding rounding(*trial_, *identity_, *findings_);
+  const bool has_only_saves = findings_->costs.empty() && !rounding.empty();
+  has_only_saves ? rounding.load_reachable_state() : load_priced_errors(false);
   let_errors_show();
   trial_->state().for_each([]<class T>(std::span<T> values, std::size_t /*array*/) {
     for (T& value : values) {

@@ -10,6 +10,7 @@
 #include "verify/certificates.hpp"
 #include "verify/local_steps.hpp"
 #include "verify/pricer.hpp"
+#include "verify/rounding.hpp"
 
 namespace sbx::run {
 namespace {
@@ -82,9 +83,11 @@ bool NoiseChecks::prices_hold() { return agree(read_prices(), findings_->price_r
 
 Gauges NoiseChecks::take_gauges() {
   if (!save_bits_) {
+    // Chance decides a few of the pins, so the measured arrays are left out.
+    MeasuredRounding(*trial_, *identity_, *findings_).apply({});
     trial_->load_rest();
     trial_->add_probe(identity_->sizes, 1);
-    round_trip(DBL_MAX);
+    round_trip(DBL_MAX, true);
   }
   return {read_kick(), save_bits_.value()};
 }
@@ -364,23 +367,43 @@ void NoiseChecks::scale_costs(double factor) {
   }
 }
 
-double NoiseChecks::round_trip(double allowed) {
+double NoiseChecks::round_trip(double allowed, bool is_gauge) {
   const comm::Communicator& comm = *trial_->subject().comm;
   auto& checkpointer = *trial_->subject().checkpointer;
   checkpointer.set_unit(1);
   const double stated = checkpointer.round_trip(comm, allowed);
-  if (!save_bits_) {
+  if (!save_bits_ && is_gauge) {
     const auto own = Certificates::key_of(trial_->state().digest(), stated, comm.rank());
     save_bits_ = comm.all_reduce(own, MPI_BXOR);
   }
   return stated;
 }
 
+void NoiseChecks::apply_rounding_costs() {
+  MeasuredRounding(*trial_, *identity_, *findings_).apply(findings_->rounding_costs);
+}
+
+// The measured costs are in the solver's unit, and weights may have another.
+double NoiseChecks::measure_rounding_costs() {
+  MeasuredRounding rounding(*trial_, *identity_, *findings_);
+  auto& costs = findings_->rounding_costs;
+  if (rounding.empty()) return 0;
+  const auto stored = std::exchange(costs, rounding.costs_of_weights());
+  const double unit = !rounding.has_automatic_arrays() ? 0
+                      : checkpoint_error()             ? findings_->item_unit
+                                                       : 1;
+  findings_->item_unit = 0;
+  if (!stored.empty()) costs = stored;
+  if (stored.empty() && unit > 0) costs = rounding.measure_costs(unit);
+  return unit;
+}
+
 double NoiseChecks::load_save_error(double allowed, std::uint64_t seed) {
+  apply_rounding_costs();
   trial_->load_rest();
   trial_->add_probe(identity_->sizes, 1, seed);
   const StateCopy probe = trial_->copy_state();
-  const double stated = round_trip(allowed);
+  const double stated = round_trip(allowed, findings_->rounding_costs.empty());
   probe.add_to_state(-1);
   return stated;
 }

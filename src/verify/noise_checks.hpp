@@ -55,6 +55,8 @@ class NoiseChecks {
   bool prices_hold();
   /// Fits the costs of the same solver to other blocks. If it returns false, they are spoilt.
   bool carry_over(Recorder* recorder);
+  /// Makes saves round the measured arrays as the findings say.
+  void apply_rounding_costs();
   /// Raises the costs to what a step's shaped noise does in exact steps. Returns false instead if
   /// rough steps may have misled them.
   bool prove_prices();
@@ -98,6 +100,9 @@ class NoiseChecks {
   /// The first two of those. Returns the rise, or 0 if that does not cover round-off, or nothing if
   /// there is no error to bear.
   std::optional<double> charge_rise(bool stores, Recorder* recorder);
+  /// Fills in `Findings::rounding_costs`, unless a store has. Returns the least `item_unit` that
+  /// they allow.
+  double measure_rounding_costs();
   bool prove_carried_prices();
   /// Ends the shaping unless more draws bear its price out.
   void prove_shaping(double roughness_of_energy, double roughness_of_steps);
@@ -110,7 +115,7 @@ class NoiseChecks {
   double read_shaped_error(double roughness_of_energy, double roughness_of_steps = 0);
   [[nodiscard]] bool agree(double reading, double then) const;
   /// Saves and restores the probe in the state. Returns the error energy that is stated for that.
-  double round_trip(double allowed);
+  double round_trip(double allowed, bool is_gauge);
   void allow_for_luck();
   void scale_costs(double factor);
   /// Leaves what that does to the probe in the state.

@@ -301,7 +301,7 @@ TEST(Checkpoints, ThatAreLosslessAgainstTheWishSayWhy) {
   const auto own_bound = said_with(Norm::l2, {});
   if (world_rank() != 0) return;
   EXPECT_THAT(plain, Not(HasSubstr("losslessly")));
-  EXPECT_THAT(water, HasSubstr("a, b losslessly, since some of their weights are 0"));
+  EXPECT_THAT(water, Not(HasSubstr("losslessly")));
   EXPECT_THAT(own_bound, HasSubstr("a, b losslessly, since the step or a receiver"));
 }
 

@@ -8,7 +8,9 @@
 #include <optional>
 #include <utility>
 
+#include "base/assert.hpp"
 #include "codec/field/exact.hpp"
+#include "codec/field/pins.hpp"
 #include "codec/field/segment_encoder.hpp"
 #include "sbx/error.hpp"
 
@@ -103,6 +105,7 @@ template <class T>
 Goal goal_of(const Field<T>& field, double allowed) {
   switch (field.norm) {
     case Norm::lossless:
+    case Norm::automatic:
       return {};
     case Norm::relative:
       return {.trim = {field.bound, field.preserve_sum}};
@@ -155,8 +158,31 @@ EncodedField encode_field(const WavePair<T>& pair, double allowed) {
 }
 
 template <class T>
-EncodedField encode_field(const Field<T>& field, double allowed) {
-  return field::encode(field::source_of(field), field::goal_of(field, allowed));
+EncodedField encode_field(const Field<T>& field, double allowed, const Pins& pins) {
+  auto source = field::source_of(field);
+  const std::int64_t pinned = pins.count();
+  if (pinned == 0) return field::encode(source, field::goal_of(field, allowed));
+  SBX_ASSERT(pins.fits(std::ssize(field.values)));
+  const Box free = field::box_of_free_values(field.box.extent, pins);
+  std::int64_t not_zero = 0;
+  pins.for_each([&](std::int64_t place) { not_zero += field.values[place] != 0 ? 1 : 0; });
+  // The lossy part would cost more than the last quarter of the exact values.
+  if (allowed == 0 || volume(free.extent) == 0 || 4 * not_zero > 3 * std::ssize(field.values))
+    return field::encode(source, {});
+
+  field::Header header = source.header;
+  field::crop(source, free);
+  source.has_pins = true;
+  // Weights tell which values count. With none, each has its even share of the error.
+  if (field.norm != Norm::energy) allowed = share_of(allowed, free, field.box.extent);
+  EncodedField result = field::encode(source, field::goal_of(allowed, free));
+  header.has_pins = true;
+  header.info.error = result.error;
+  header.info.max_error = result.max_error;
+  const auto lossy = std::exchange(result.bytes, field::bytes_of(header));
+  base::ByteWriter out(result.bytes);
+  field::write_with_pins<T>(lossy, field.values, pins, out);
+  return result;
 }
 
 FieldInfo inspect_field(std::span<const std::byte> bytes) {
@@ -178,6 +204,7 @@ void decode_field(std::span<const std::byte> bytes, const Box& box, std::span<T>
                                           info.arrays, 8 * info.value_bytes, first.size(),
                                           second.size(), 8 * sizeof(T), nodes));
   }
+  if (header.has_pins) return field::decode_with_pins(header, in, box, first);
   const auto view = [&](std::span<T> values) {
     return View<T>{values.data(), box.extent, dense_strides(box.extent)};
   };
@@ -190,8 +217,8 @@ template Survey survey(const Field<float>&);
 template Survey survey(const Field<double>&);
 template EncodedField encode_field(const WavePair<float>&, double);
 template EncodedField encode_field(const WavePair<double>&, double);
-template EncodedField encode_field(const Field<float>&, double);
-template EncodedField encode_field(const Field<double>&, double);
+template EncodedField encode_field(const Field<float>&, double, const Pins&);
+template EncodedField encode_field(const Field<double>&, double, const Pins&);
 template void decode_field(std::span<const std::byte>, const Box&, std::span<float>,
                            std::span<float>);
 template void decode_field(std::span<const std::byte>, const Box&, std::span<double>,

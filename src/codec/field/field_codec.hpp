@@ -11,6 +11,7 @@
 #include <span>
 #include <vector>
 
+#include "codec/field/pin_set.hpp"
 #include "sbx/box.hpp"
 #include "sbx/state.hpp"
 
@@ -51,8 +52,10 @@ EncodedField encode_field(const WavePair<T>& pair, double allowed);
 
 /// `allowed` applies to `Norm::l2`, `gradient` and `energy`, as a squared norm. For the first two
 /// the whole grid's is `bound^2` times the sum of the floors. The other norms need only `bound`.
+/// `pins` is for `l2` and `energy`. Those values are kept bit for bit, but then no sum is, unless
+/// its weights are 0 there.
 template <class T>
-EncodedField encode_field(const Field<T>& field, double allowed);
+EncodedField encode_field(const Field<T>& field, double allowed, const Pins& pins = {});
 
 /// What a stream says about itself.
 struct FieldInfo {

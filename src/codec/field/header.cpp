@@ -10,7 +10,8 @@
 namespace sbx::codec::field {
 namespace {
 
-constexpr std::uint8_t kVersion = 1;
+constexpr std::uint8_t kPlainVersion = 1;
+constexpr std::uint8_t kVersionWithPins = 2;
 constexpr std::int64_t kUsualEdge = 32;
 constexpr std::int64_t kMostWidenedNodes = 24 << 10;  // Beyond this the buffers leave the cache.
 constexpr std::int64_t kSegmentNodes = 1 << 16;
@@ -89,7 +90,7 @@ std::int64_t node_count(const Segment& segment) {
 }
 
 void write_header(const Header& header, base::ByteWriter& out) {
-  out.put(kVersion);
+  out.put(header.has_pins ? kVersionWithPins : kPlainVersion);
   out.put<std::uint8_t>(header.info.value_bytes);
   out.put<std::uint8_t>(header.info.arrays);
   for (int a = 0; a < 3; ++a) {
@@ -105,18 +106,21 @@ void write_header(const Header& header, base::ByteWriter& out) {
 }
 
 Header read_header(base::ByteReader& in) {
-  if (const auto version = in.get<std::uint8_t>(); version != kVersion) {
+  const auto version = in.get<std::uint8_t>();
+  if (version != kPlainVersion && version != kVersionWithPins) {
     throw Error(Exit::halted,
-                fmt::format("a field stream has format {}, and this release reads format {}: it is "
+                fmt::format("a field stream has format {}, and this release reads up to {}: it is "
                             "damaged, or needs a newer sbx",
-                            version, kVersion));
+                            version, kVersionWithPins));
   }
   Header header;
+  header.has_pins = version == kVersionWithPins;
   auto& info = header.info;
   info.value_bytes = in.get<std::uint8_t>();
   info.arrays = in.get<std::uint8_t>();
   if (info.value_bytes != 4 && info.value_bytes != 8) in.fail("its value type is unknown");
   if (info.arrays != 1 && info.arrays != 2) in.fail("it does not hold one array or two");
+  if (info.arrays != 1 && header.has_pins) in.fail("a pair has no pins");
   info.box = read_box(in);
   info.error = in.get<double>();
   info.max_error = in.get<double>();

@@ -66,6 +66,9 @@ bool SegmentEncoder::encode_brick(const Box& brick, double noise, CodedBrick& co
     sums = moments(shape.layout, reader_.values(c), reader_.weights(c));
     const double mean = sums.sum / shape.nodes();
     plan.step = step_for(shape, c, sums.weight / shape.nodes(), noise);
+    // Such values are all pinned.
+    if (sums.weight == 0 && source_->has_pins)
+      plan.step = std::max(sums.highest - sums.lowest, 1e-20) * shape.nodes();
     plan.layers = layers_for((sums.highest - sums.lowest) / 2, plan.step);
     if (!std::isfinite(mean) || plan.layers > kMostLayers ||
         !is_usable(plan.step, source_->header.info.value_bytes)) {

@@ -106,6 +106,16 @@ template Source source_of(const WavePair<double>&);
 template Source source_of(const Field<float>&);
 template Source source_of(const Field<double>&);
 
+void crop(Source& source, const Box& part) {
+  const auto cut = [&](auto& view) { view = view.part(part); };
+  std::visit(cut, source.arrays[0]);
+  if (source.weighting != Weights::none) std::visit(cut, source.weights);
+  FieldInfo info = source.header.info;
+  for (int a = 0; a < 3; ++a) info.box.origin[a] += part.origin[a];
+  info.box.extent = part.extent;
+  source.header = plan_header(info);
+}
+
 Buffers make_buffers(const Header& header) {
   Buffers buffers;
   for (int i = 0; i < header.info.arrays; ++i) buffers[i].resize(buffer_size(header));

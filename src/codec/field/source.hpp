@@ -32,6 +32,7 @@ struct Source {
   bool keeps_weighted_sum = false;
   /// A cap on each value's absolute error, for a single array.
   double max_error = std::numeric_limits<double>::infinity();
+  bool has_pins = false;  ///< Values with a weight of 0 are then stored apart.
 
   [[nodiscard]] int channels() const { return header.info.arrays; }
 };
@@ -41,6 +42,9 @@ template <class T>
 Source source_of(const WavePair<T>& pair);
 template <class T>
 Source source_of(const Field<T>& field);
+
+/// Leaves only that part of a field's piece, for `encode_field`.
+void crop(Source& source, const Box& part);
 
 /// One buffer for each array or channel.
 using Buffers = std::array<AlignedVector<double>, 2>;

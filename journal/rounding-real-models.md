@@ -1,0 +1,77 @@
+# Rounding the checkpoints of real models
+
+## The problem
+
+A model that tried 0.6 as a new user ported a visco-elastic solver with a C-PML, vacuum and a sea. It is now `examples/elastic`. Its checkpoints shrank 1.3 times.
+
+- A field with no weights was lossless, and good weights take a page of elasticity.
+- One weight of 0 made a whole field lossless. With invented weights there, the user got 1.8 times and a second pass.
+- Half of its values are memories with no energy, which nothing could round.
+
+The second rule had a good reason. A stress in a vacuum has no energy, nor has a shear or an unequal pair of normal stresses in water. No step removes it, so it is a force for ever, and the error's energy grows as the square of the time.
+At 50,000 steps, a region with 1e-4 of the nodes would multiply it by about 1e4, and the 32 steps of the checks would show nothing. **So a test of growth cannot be what finds such values.** They must be found node by node.
+
+## Which values must stay exact
+
+| Option | Outcome |
+| --- | --- |
+| Let the codec keep each 0, and each pair of equal values, of the real state | Not built. It needs no test, but a Gaussian's tail of 1e-20 in the vacuum would get a whole step of error. And the textbook's stresses differ in water by round-off |
+| Follow each real save's own error through test steps | Not built. It is 32 steps and a copy of the state in each save, and still blind to a small region |
+| Find them in a step's noise on a state at rest | Not built. A solver by finite differences has no such noise |
+| Probe one array, and keep what another gets | Not built. If the probed one is a normal stress, its partners look unequal |
+| **Probe half of the nodes, and keep what the other half gets** | Chosen |
+
+What a node gets from other nodes has passed through its own moduli, so it has no shear in water, whichever arrays were probed. Two more steps fill the grid. A value that is then under 2e-6 of its array's largest, or that near to another array's, is *pinned*, and a stream keeps it bit for bit.
+The pins come from the probe and not from the real state, so a save's error always lies where the tested one did. They are a bit for each value, and each start finds them again in three rough steps.
+
+The first form left the exchanges' noise out of those steps. It pinned 30% of some PML memories, which are 0 in water in an exact run but hold noise in a lossy one. They took 14 bits a value where the others took 8. Now the priced noise goes in.
+
+A constraint on three arrays, or a fixed ratio of two, is not found. If it covers much of the grid, the followed error grows, and the fields stay lossless (`AnErrorThatPushesForEverIsNeverMade`). If it covers a few nodes, only the verdict can show it, as with weights that a user gives.
+
+## What an error costs
+
+**An array with energy** needs no new step. The checks already take the energy of even noise in each array, which is its mean weight. The codec's step is then the same at every node, and a restart is charged all that it was allowed, so the mean is the right weight however the true ones vary.
+
+**A memory** takes one step. Its free values are set to plus or minus one size. The energy after the step is the first gift to the state, and each node's own value shows the share b that it keeps. All gifts together are at most 1 / (1 - b) times the first, with the run's length as a cap. The cost is twice the first gift's energy times the mean square of that.
+
+| Option | Outcome |
+| --- | --- |
+| Round a memory to the same share of its size in the probe | Not built. By estimate it gives a relaxation 4.6 bits too many |
+| Follow each kind of memory for 32 steps | Not built. It is blind to a relaxation of 500 steps, which the tests have |
+| One step for all memories | Not built. They feed each other by far more than 1 - b |
+| **One step for each** | Chosen: 24 steps in the example. The record keeps the costs |
+
+A memory gets a quarter of the error that a value with energy does. That costs it a bit, and keeps its late gifts from raising the followed error, for which the exchanges' prices pay too. The rise was 1.03 and 1.07 in the tests' solvers.
+An array that gives nothing, such as a peak, may be the user's result, and stays lossless.
+
+Weights that the user gives may have any unit. One round trip of those fields alone measures it, and the measured costs are divided by it.
+
+## The default
+
+`Norm::automatic` is the default, but under 524,288 values a state stays lossless. Its save takes the time of the syncs, and the test steps would be a loss.
+To the checks such a field is still a lossless one until a save is priced, and the request's text calls it that. So constants are found as before, and stores of 0.6 resume. They stay lossless until they are priced again.
+
+## Figures
+
+These are the tests' solvers, which take finite differences, so all their error is the restarts'. Each runs beside an unbroken exact copy. The ratio is that of the last save, with the plane full of waves.
+
+| Solver | Restarts | Worst error | Estimate | Worst jump of the energy | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| Elastic: sea, vacuum, pond, PML, two relaxations | 1 | 5.8e-5 | 1.1e-4 | 1.2e-7 | 5.75 |
+| The same on 64 x 64, with weights for the velocities | 30 | 4.7e-5 | 3.4e-4 | 4e-7 | 2.54 |
+| Radio waves in `double`, with a lossless peak | 1 | 3.3e-5 | 1e-4 | 3e-7 | 4.88 |
+| Sound with a split pressure | 1 | 0 | 0 | 0 | 1.18, lossless |
+
+The ledger gives a late one of 30 restarts a twentieth of the first one's error, which is over 4 bits a value.
+
+## Wrong guesses
+
+- **The twin failed for a solver with water, and I blamed my memories, and then its PML.** The error rose as the square of the time even with only the velocities rounded, and a NumPy copy of the solver was stable. The cause was the twin's round-off. With no noise in the exchanges it began from a white probe, which has shear in water. It now begins from the state that finds the pins.
+- **The reported ratio was 1.7 when the saves had 4.** A save in a verdict or an audit also holds a lossless test state, and was the last one that had rounded anything. The figure now leaves those out.
+- A save that `save_next` asks for is lossless, since the energy of that step is not known. The first test measured nothing for that.
+
+## Not done
+
+- The three normal stresses in water are each stored exactly, at 27 bits. One rounded pressure and two exact differences would take about 8. A sea of an eighth of the depth costs the example 12% of its bytes, and a deep one far more.
+- A slow relaxation whose error shows as a steady rise makes all the fields lossless, though its cost has allowed for that.
+- `compress = round_off` takes no test steps, so it rounds none of these fields.

@@ -1,0 +1,223 @@
+#include "verify/rounding.hpp"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <numeric>
+
+#include "record/allotment.hpp"
+#include "record/nodes.hpp"
+
+namespace sbx::run {
+namespace {
+
+using Kind = checkpoint::MeasuredArray::Kind;
+
+/// Values differ by round-off, or by a source that the probe drowns, up to this share of the
+/// largest.
+constexpr double kRoundOff = 2e-6;
+/// An error in a memory shows late, and so raises the price of all noise. It gets less, for a bit.
+constexpr double kShareOfMemory = 0.25;
+
+double size_of_cost(std::span<const double> costs, std::size_t array) {
+  return array < costs.size() ? std::abs(costs[array]) : 0;
+}
+
+/// Calls `work(value)` for about half of the nodes, which are the same in every array.
+template <class T, class Work>
+void for_half_of_the_nodes(std::span<T> values, const Part& part, bool half, const Work& work) {
+  // Staggered grids may differ in size, so a node goes by its indices.
+  Part wide = part;
+  wide.grid = {1 << 21, 1 << 21, 1 << 21};
+  for_each_node(values, wide, 0, [&](T& value, std::uint64_t bits, std::int64_t /*node*/) {
+    if ((bits >> 63 != 0) == half) work(value);
+  });
+}
+
+}  // namespace
+
+bool fit_the_norms(const Subject& subject, std::span<const double> costs) {
+  const auto& arrays = subject.checkpointer->measured_arrays();
+  if (costs.size() > subject.state->size()) return false;
+  for (std::size_t array = 0; array < costs.size(); ++array) {
+    const auto found = arrays.find((*subject.state)[array].item);
+    const bool is_automatic = found != arrays.end() && found->second.kind == Kind::automatic;
+    if (costs[array] != 0 && is_automatic != (costs[array] > 0)) return false;
+  }
+  return true;
+}
+
+bool is_applied(const Subject& subject, std::span<const double> costs) {
+  const auto& arrays = subject.checkpointer->measured_arrays();
+  for (std::size_t array = 0; array < subject.state->size(); ++array) {
+    const auto found = arrays.find((*subject.state)[array].item);
+    if (found != arrays.end() && found->second.cost != size_of_cost(costs, array)) return false;
+  }
+  return true;
+}
+
+MeasuredRounding::MeasuredRounding(Trial& trial, const Identity& identity, const Findings& findings)
+    : trial_(&trial),
+      identity_(&identity),
+      findings_(&findings),
+      arrays_(&trial.subject().checkpointer->measured_arrays()) {}
+
+checkpoint::MeasuredArray* MeasuredRounding::find(std::size_t array) const {
+  const Part& part = trial_->state()[array];
+  const auto found = arrays_->find(part.item);
+  return found == arrays_->end() || part.constant ? nullptr : &found->second;
+}
+
+double MeasuredRounding::probe_energy() const {
+  return std::reduce(findings_->shares.begin(), findings_->shares.end());
+}
+
+bool MeasuredRounding::has_automatic_arrays() const {
+  return std::ranges::any_of(*arrays_,
+                             [](const auto& one) { return one.second.kind == Kind::automatic; });
+}
+
+std::vector<double> MeasuredRounding::costs_of_weights() const {
+  std::vector<double> costs(trial_->state().size());
+  for (std::size_t array = 0; array < costs.size(); ++array) {
+    if (const auto* own = find(array); own != nullptr && own->kind != Kind::automatic)
+      costs[array] = -1;
+  }
+  return costs;
+}
+
+std::vector<double> MeasuredRounding::measure_costs(double unit) {
+  find_pins();
+  auto costs = costs_of_weights();
+  for (std::size_t array = 0; array < costs.size(); ++array) {
+    const auto* own = find(array);
+    if (own == nullptr || own->kind != Kind::automatic || own->share == 0) continue;
+    // A probe is uniform within its size.
+    const double of_probe = 3 * findings_->shares[array] / std::pow(identity_->sizes[array], 2);
+    const double cost = (own->has_energy ? of_probe : cost_of_memory(array)) / unit;
+    costs[array] = std::isnormal(cost) ? cost : 0;
+  }
+  return costs;
+}
+
+void MeasuredRounding::apply(std::span<const double> costs) {
+  if (std::ranges::any_of(costs, [](double cost) { return cost != 0; })) find_pins();
+  for (std::size_t array = 0; array < trial_->state().size(); ++array) {
+    if (auto* own = find(array)) own->cost = size_of_cost(costs, array);
+  }
+}
+
+// A stress in a vacuum has no energy, nor has a shear in water. But no step removes it, so it is a
+// force for ever. Such values are those that the steps leave at 0, or equal to another array's.
+void MeasuredRounding::find_pins() {
+  State& state = trial_->state();
+  if (std::ranges::any_of(*arrays_, [](const auto& one) { return one.second.pins.has_value(); }))
+    return;
+  load_reachable_state();
+  const std::vector<double> largest = state.largest();
+  std::vector<double> free(state.size());
+  for (std::size_t array = 0; array < state.size(); ++array) {
+    auto* own = find(array);
+    if (own == nullptr) continue;
+    const auto pinned = own->pins.emplace(pins_of(array, largest)).count();
+    free[array] = static_cast<double>(volume(state[array].box.extent) - pinned);
+  }
+  trial_->subject().comm->start_all_reduce(std::span(free), MPI_SUM).wait();
+
+  const double most_free = std::max(std::ranges::max(free), 1.0);
+  for (std::size_t array = 0; array < state.size(); ++array) {
+    auto* own = find(array);
+    if (own == nullptr) continue;
+    own->has_energy = findings_->shares[array] > 0;
+    if (own->kind == Kind::automatic) {
+      own->share = free[array] / most_free * (own->has_energy ? 1 : kShareOfMemory);
+    } else if (free[array] == 0) {
+      // No node hears another, as in a spectrum. So the weights are all that is known.
+      own->pins.emplace(volume(state[array].box.extent));
+    }
+  }
+}
+
+// What a node gets from other nodes has passed through its own coefficients. So noise goes into
+// half of the nodes, and only what a step makes of it in the other half is kept.
+void MeasuredRounding::load_reachable_state() {
+  constexpr int kStepsToFill = 2;
+  constexpr double kNoiseShare = 0.01;
+  State& state = trial_->state();
+  const auto clear_half = [&](bool half) {
+    state.for_each([&](auto values, std::size_t array) {
+      if (findings_->shares[array] == 0) return void(std::ranges::fill(values, 0));
+      for_half_of_the_nodes(values, state[array], half, [](auto& value) { value = 0; });
+    });
+  };
+  trial_->load_rest();
+  trial_->add_probe(identity_->sizes, findings_->amplitude);
+  clear_half(false);
+  trial_->rough_step(identity_->typical_step, kCoarseShare);
+  clear_half(true);
+  // Real steps reach whatever their noise does too.
+  Allotment allotment(trial_->exchanger(), findings_->costs);
+  allotment.inject(findings_->amplitude * std::sqrt(kNoiseShare * probe_energy()));
+  for (int step = 0; step < kStepsToFill; ++step)
+    trial_->rough_step(identity_->typical_step, kCoarseShare);
+  allotment.inject(0);
+}
+
+codec::Pins MeasuredRounding::pins_of(std::size_t array, std::span<const double> largest) const {
+  State& state = trial_->state();
+  const Part& part = state[array];
+  codec::Pins pins(volume(part.box.extent));
+  const double zero = kRoundOff * largest[array];
+  state.visit(array, [&](auto values) {
+    for (std::int64_t i = 0; i < std::ssize(values); ++i) {
+      if (!(std::abs(values[i]) > zero)) pins.add(i);
+    }
+    state.for_each([&](auto others, std::size_t other) {
+      if (other == array || state[other].grid != part.grid || state[other].box != part.box ||
+          state[other].indices || findings_->outputs[other] != 0)
+        return;
+      const double near = kRoundOff * std::min(largest[array], largest[other]);
+      for (std::int64_t i = 0; i < std::ssize(values); ++i) {
+        if (std::abs(values[i] - others[i]) <= near) pins.add(i);
+      }
+    });
+  });
+  return pins;
+}
+
+// One step shows what an error gives to the other arrays, and the share b of it that each node
+// keeps. If all later steps' gifts were to add up, they would be 1 / (1 - b) times the first.
+double MeasuredRounding::cost_of_memory(std::size_t array) {
+  // The nodes that keep it longest may also give the most.
+  constexpr double kMargin = 2;
+  // Under this share of the probe's energy, nothing but a source has come.
+  constexpr double kLeastGift = 1e-12;
+  if (findings_->outputs[array] != 0) return 0;
+  State& state = trial_->state();
+  const codec::Pins& pins = find(array)->pins.value();
+  const double size = findings_->amplitude * identity_->sizes[array];
+  const auto for_free_nodes = [&](const auto& work) {
+    state.visit(array, [&]<class T>(std::span<T> values) {
+      for_each_node(values, state[array], 1, [&](T& value, std::uint64_t bits, auto /*node*/) {
+        if (!pins.has(&value - values.data()))
+          work(value, static_cast<T>(bits >> 63 ? size : -size));
+      });
+    });
+  };
+  trial_->load_rest();
+  for_free_nodes([](auto& value, auto error) { value = error; });
+  trial_->rough_step(identity_->typical_step, kCoarseShare);
+
+  const auto steps = static_cast<double>(trial_->subject().budget_steps);
+  std::array<double, 2> sums{};  // Of the nodes, and of the squares of their lifetimes in steps.
+  for_free_nodes([&](double value, double error) {
+    sums[0] += 1;
+    sums[1] += std::pow(std::fmax(1 - std::abs(value / error), 1 / steps), -2);
+  });
+  trial_->subject().comm->start_all_reduce(std::span<double>(sums), MPI_SUM).wait();
+  const double gift = trial_->rough_energy(findings_->amplitude, kCoarseShare);
+  if (!(gift > kLeastGift * probe_energy())) return 0;
+  return kMargin * gift / std::pow(identity_->sizes[array], 2) * sums[1] / sums[0];
+}
+
+}  // namespace sbx::run

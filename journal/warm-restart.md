@@ -1,10 +1,76 @@
 # A warm restart
 
-On 128 machines it took 40 s from a destroyed machine to the next step. A shim around MPI listed each collective of a restarted `sbx-wave`, with its callers and its CPU time.
+## The problem
 
-| Cause | Change |
+On 128 machines it took 40 s from a destroyed machine to the next step, and on 480 it took 63. With a loss every 210 s, that is a third of the job. The targets were 12 s on 128, and about 60 collectives.
+
+A shim around MPI listed each collective of a restarted `sbx-wave`, with its callers and rank 0's CPU time. Machines were network namespaces at 25 MB/s, and one was destroyed after a save.
+The *loaded* case has the main job's load: four machines with one core, four ranks and 4.2 million cells each, by `"fft"`, with seven sources and 20,000 steps to take.
+
+| Stage of the loaded case | Before: calls; s | After |
+| --- | --- | --- |
+| Notice and vote | 5.1 | 5.1 |
+| Launch and `MPI_Init` | 1.2 | 1.0 |
+| The program's own start, the `Run` and the plans | 176; 1.3 | 166; 1.1 |
+| Summarising the inputs | 93; 1.7 | 4; 0.005 |
+| Restore, and the run's other agreements | 129; 1.0 | 121; 0.9 |
+| The local signature and its real steps | 39; 1.6 | 40; 1.3 |
+| Comparing the sources and the energy | 378; 6.5 | 23; 0.5 |
+
+The earlier count, of 535, was of a run with 400 steps. It hid the largest item, which grows with the steps.
+
+| Whole recovery | Before | After |
+| --- | --- | --- |
+| Loaded, s | 19.7, 18.2 | 10.1 |
+| Its collectives; rank 0's CPU seconds | 825; 2.0 | 359; 0.67 |
+| 16 machines of one rank, 64^3, 400 steps: s; collectives | 10.5, 9.5; 514 | 9.2, 11.4; 352 |
+| 64 machines, likewise | 26.6; 514 | 20.9; 351 |
+
+The loaded runs had cores of their own, and were ended after the recovery, so **their answers were not checked.** The others ran to their end, with traces within 6.3e-6 of an exact run's.
+They shared 24 cores under a load of 60 to 140, so only their counts mean much. "After" also has other changes of the same day. Nothing was run on 128 nodes, or on separate machines.
+**The count of 60 was missed.** About 250 of the 351 are round trips, and the rest broadcasts.
+
+## The changes
+
+| Change | Gain by itself |
 | --- | --- |
-| Listing the sources heeded a stop every 32 steps, twice over | The gaps grow, up to 30 ms |
-| Each source's place was compared by a local step of its own | The local signature has all places, bit for bit |
-| The declared inputs were summarised again, in every order | The nodes keep the summary, under one sum of the inputs' digests |
-| Every rank surveyed the machine's hardware in `MPI_Init` | The PMIx server shares its own survey |
+| The places of the sources are in the local signature | Eight local steps for seven sources, and up to 65 or more for many. They were about 5 s of the loaded case |
+| Listing the sources heeds a stop at growing gaps, and a restart lists them once | 313 collectives fell to about 10 |
+| The ranks first compare one digest of their sources | Three sums and four broadcasts. One sum had a number for every step |
+| The nodes keep the summary of the inputs | 89 collectives and 1.7 s |
+| They keep the link's timing | 13 round trips, and seven rehearsals or more of a whole transpose. A first start has two more sums for each of these two |
+| The PMIx server shares its survey of the hardware | A rank's `MPI_Init` takes 0.034 CPU seconds, and took 0.072. With 256 ranks on the shared host it took 2.4 s, and 12.5 before; each is one run |
+| Idle members are read only for a missing file | On 32 machines with a series, a spare gets no new connection. It got 29 |
+| The wait for holders counts over restarts | 15 s for each further start, in simulation |
+| Over 128 members, a machine that halts the ranks gets 5 s | In the busy simulation, 260 machines go on after 10.0 s, and 11.0 before. 1,000 go on after 10.0 s, where they took 14 to 16. No sound one was lost |
+
+### Why nothing is detected less
+
+- **Sources.** A local step from rest fires all of them, each with a weight of its own, and the digest of its bits is stored. That sees a source that is 1e-7 of its neighbours move, and two that change places.
+  Other bits only bring back the comparison source by source. The amplitudes of every stored step are still compared. The first start takes no further step: this one was already taken for the test of linearity, and another is now shared.
+- **Inputs.** The summary is a function of each rank's bytes, types and box. One sum of their digests names it, and it is then compared with the store as before. A damaged or missing copy costs only time.
+- **The link.** Its timing decides no bit under `always`. A restart for a slow machine or a stall times it again, and so does each later shot.
+- **Idle members.** A part that was saved on more ranks has more pieces than the state, which only its list says. All sets of one start have as many, so one list is read for each earlier start.
+
+## What lost
+
+| Option | Why not |
+| --- | --- |
+| Start the next ranks early, and hold them before `MPI_Init` | A program may read its inputs or fill its memory first, and its rank is not known before the vote. Held before `main`, it saves only the loading, 5 ms of CPU. A waiting PMIx server would save 0.15 to 0.3 s |
+| A leaner PMIx fence | I guessed that it grew badly with the ranks. It has 202 bytes for a machine. Told of 4,096 ranks, a server and its four ranks take 0.37 CPU seconds, against 0.20 for 8. That test had no remote data to unpack |
+| PMIx's shared store in place of `hash` | It fails on a job that is described rank by rank |
+| Replay every collective of the last start, and check all by one sum | It is the only way that I see to 60. But ranks would run on stale results until that sum, with no way back but another restart. Timings, ids and the names of windows differ in every start, and each such call would need a mark |
+| A rank that refuses tells the others out of band | It frees about 35 sums. The others' collectives would be left half begun, and a program may go on after a refusal |
+| Leave the solver's one real test step to the next sum of steps | That sum compares the run with itself, and not with the store. An edit that acts only on real exchanges would pass |
+| A shorter timeout for all jobs | It gains 2 s at each loss, and turns a pause of 3 to 5 s into a restart with its lost steps. Nobody has counted such pauses |
+| Even gaps of 2,048 lists between two looks for a stop | A stop then came 16,000 lists late, which a test forbids |
+
+My first fix for a start that slept refused it at its claim. Two racing jobs then both took test steps under one number, which the fault campaign's checker saw. The test is now made at the first look.
+
+## What is left
+
+The round trips are spread over some 130 places, with three or fewer in most. At 30 ms each they take 7.5 s on 128 machines, so I estimate 17 to 19 s there.
+
+- Twelve plans take three each: the agreement, the relay and the census. They could be made side by side.
+- Eleven communicators are made, and each takes MPI several sums. Five serve only collectives, and could borrow their parent.
+- A tree by machines, 8 to 16 wide, would have under half of the hops in every sum, also those of the steps. It needs separate machines to be judged.

@@ -29,6 +29,25 @@ def kill_one(trial: Trial, kind: type[Job], machine: int) -> None:
     trial.expect_machines(3)
 
 
+@scenario(memos=["whole", "damaged", "one_left"])
+def warm_restart_on_a_spare(trial: Trial, memos: str) -> None:
+    """The nodes keep what a start has worked out. The spare has none of it, and runs rank 0."""
+    trial.launch(Nodes, spares=1)
+    trial.running()
+    folders = sorted({folder for machine in (1, 2, 3) for process in trial.job.processes([machine])
+                      for folder in process.shared_memory if folder.is_dir()})
+    kept = [sorted(folder.glob("*.memo-*")) for folder in folders]
+    trial.expect(len(kept) == 3 and all(kept), "a node has kept nothing")
+    for path in (path for paths in kept[memos == "one_left":] for path in paths):
+        if memos == "one_left":
+            path.unlink()
+        elif memos == "damaged":
+            path.write_bytes(bytes(byte ^ 1 for byte in path.read_bytes()))
+    trial.kill(0)
+    trial.finish()
+    trial.expect_machines(4)
+
+
 @scenario(kind=[Nodes, Run, Mpirun, Supervise], compress=["always", "lossless"])
 def kill_all(trial: Trial, kind: type[Job], compress: str) -> None:
     trial.compress = compress

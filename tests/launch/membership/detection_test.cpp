@@ -198,6 +198,18 @@ TEST_P(BusyNetwork, CostsNoSoundMachine) {
   EXPECT_EQ(cluster_.last_view().active.size(), members_ - 21);
 }
 
+TEST_P(BusyNetwork, DISABLED_TheShorterTimeoutCostsNoSoundMachineEither) {
+  cluster_.settings.timeout_of_a_halt = default_timeout(1);
+  time_to_step("start");
+  cluster_.pause(5, 2500ms);
+  cluster_.run_for(35s);
+  EXPECT_EQ(cluster_.views().size(), 1);
+  cluster_.crash(1);
+  time_to_step("a machine lost");
+  EXPECT_EQ(cluster_.views().size(), 2);
+  EXPECT_EQ(cluster_.last_view().active.size(), members_ - 8);
+}
+
 TEST(Detection, AMachineThatHaltsTheRanksGetsTheShorterTimeout) {
   for (int seed = 0; seed < 8; ++seed) {
     Cluster cluster(seed % 2 == 0 ? 7 : 30, 2, seed);

@@ -14,7 +14,7 @@ An addition must read the state, and read and write the sum. For a wave pair tha
 Sum only `x_0, x_k, x_2k, ...`, and check with k test steps. Each real step's error is still in the leftover, as it has become by the end of its stride.
 If a save comes r steps into a stride, the last state is subtracted after r test steps, and the others carry the rest on.
 
-N steps then cost N / k additions and k test steps. On a slow link a test step by the star has the bytes of four plain ones, or the time of about 24 additions. So k is the root of N / 24, and at most 4.
+N steps then cost N / k additions and k test steps. A test step by the star took as long as 6 additions where the cores bound it. It has the bytes of four plain steps, so where the link bounds it that is about 24, by estimate. So k is the root of N / 12, and at most 4.
 N is the lesser of the steps until the sum is due and four times the longer of the last two sums, since saves and looks end them early.
 
 | Case | k | Why |
@@ -22,7 +22,7 @@ N is the lesser of the steps until the sum is due and four times the longer of t
 | All noise is the star's, in float32, or no exchange has noise | 1 to 4 | |
 | Plain plans, or float64 | 1 | Their test steps send whole blocks. Shaped noise would also not cancel at the joins |
 | A filter, or a `step(n)` that may fire a source | 1 | Its steps are not alike |
-| 8 or more | Not taken | At N = 512 it saves about 11 steps of additions, and adds 16 of tests. A sponge would have longer to hide an error |
+| 8 or more | Not taken | At N = 512 it saves about 11 steps of additions, and adds 5 to 16 of tests. A sponge would have longer to hide an error |
 
 My first test for "the star's" was a plan with one noise group. An `Fft`'s plain legs have one too, and can shape. The census now says which plans stand in.
 
@@ -38,6 +38,8 @@ Both are now whole multiples of a quantum, in as many bits as their stretch of 2
 | Any width, in 64-bit lanes and doubles, with one path for all types | No quicker than 0.6: about 9 ns a cell on a busy host. It is the commit "Sum one state in a few, in packed whole numbers" |
 | **Any width, in 32-bit lanes, with one pass for floats** | About 3 ns a cell on that host. Chosen |
 
+Alone, on 16 million values, the last takes 1.22 to 1.30 ns a value, and 0.81 to 0.96 once it fetches ahead. A plain loop that adds floats to 32-bit numbers took 0.41 to 0.62 in the same runs.
+
 I had counted the third at 2.4 ns. Four doubles to a vector and a dozen operations for each were too many on a shared core.
 
 Doubles that needed over 51 bits first got a coarser quantum. A source of 1e15 that was taken ahead then drowned its whole stretch, and a sound solver was called not linear. Such stretches now stay exact.
@@ -49,9 +51,42 @@ A sum's width changes all the time. Each change left a hole in the heap that was
 The first state takes about 17 bits a value where the codec took 12, and a closed sum 21 where it took 15. But no slabs are held beside them, and the open sum has no spare bits.
 0.6 set aside 24 bits a value with rounded saves. With lossless ones it was 44 and up to 8 MB, for segments in flight that an uncompressed run has too. Now it is 35 and 39.
 
+The peak was then not in a check, but just after each look. The exact route's arrays stay until the next lossy step, and 0.6's rough step had freed them by chance.
+So the rounded first state now stands for the sum's first term, and the sum begins a stride later. With a `malloc_trim` there, the peak on 3.1 million cells a rank fell from 1.48 times raw's to 1.35, in one run each.
+
 Parking the first state on the disk would need no memory and no rounding. It was not built: a state for each sum is more than the lab's disks take, and a failed disk must not cost a pass.
 
 ## The length of a sum
 
 A sum ended after an eighth of the run, so that it had little noise to hide an error in. It now goes by the budget's steps, which are the same by default. A run that spreads its budget over 50,000 steps has sums of 512, however few it takes.
 That is the case of the benchmarks' windows, which so lose a sum that the lab's run never had. A filter's sums no longer end after 16 of its steps, since nothing rounds them to the state's type.
+
+## Measured
+
+One window each, on four pinned cores of a busy host: `lab_pencils` cut to 192 x 192 x 128, 2 x 2 machines, 25 MB/s, 120 aged steps with one save. Every error was 0.62 of its limit.
+*Before* is the first commit of this round's speed work. Its plain step and its test steps also lacked the gains of other work, so only the first two rows are the sum's alone.
+
+| | Before | Now | Before, with lossless saves | Now |
+| --- | --- | --- | --- | --- |
+| Between the steps, ms, without the five longest | 7.6 | 1.8 | 6.6 | 1.7 |
+| kB a step and rank | 175 | 166 | 581 | 178 |
+| The step with the save, ms | 1,013 | 405 | 981 | 393 |
+| The median step, ms | 30 | 23 | 44 | 25 |
+| Memory, MB, before the last change above | 291 | 290 | 293 | 303 |
+
+That is 6.5 ns a cell before and 1.5 now, with no fetching ahead and strides of 3 and 2.
+
+## What a save still costs
+
+A save is about 16 plain steps, where 4 were the aim. It was about 34 of the slower ones. These are the parts of one, in plain steps of 23 ms:
+
+| Part | Steps | Its floor |
+| --- | --- | --- |
+| Closing the sum, the state's copy, and loading the sum | 1 | |
+| The stride's test steps | 5 | One for each state that is not summed. At a save in 400 steps, a stride of 4 spares about 30 steps of additions |
+| The leftover and its energy | 2 | One step, since only the solver knows the energy |
+| Comparing the step with the stored one | 4 | One step and a hash. It sees edits far under the sum's noise, so the sum cannot stand for it |
+| Coding the piece | 3.5 | |
+
+One trial for both tests would spare a copy, or under one step, and was not built. The tests cannot leave the steps' path, since they need the solver's own arrays.
+One step in 120 was over two medians, and at most one more. So with a save in 400 steps the 99th percentile is a plain step with an addition.

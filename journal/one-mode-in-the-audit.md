@@ -72,3 +72,21 @@ All seven seeds now take a second pass, or end exact. `test_traces` keeps three 
 | Build | Fresh seeds, from | Runs | Aimed | One pass | Two | Exact | Ended well, over the limit |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | The first version | 100000, 102000, 104000, 106000 | 1,797 | 1,127 | 185 | 1,563 | 49 | 0 |
+| Aimed by the wide margin | 110000, 112000, 114000, 116000, 120000 | 1,280 | 811 | 137 | 1,121 | 22 | 0 |
+
+That is no miss in 3,077 runs, and the largest error was 0.44 of its limit. 10.5% took one pass, against 10.3% before, so sound runs have no more second passes. They may take three draws, though.
+1.7% still end exact.
+
+## A hole that the search did not show
+
+`tests/accuracy/audit_model.py` puts the limit in the worst place for each of 10,000 pairs of draws. There a strong drift still got under the bound in 3.6% of them, against 15.7% with 0.6.
+Nearly all of that was in the first readings, which end the audit at once if they pass. At age 32 the highest stretch is the only one, and so is one Gaussian number.
+
+| Margin on the slow part to come | Under the truth at age 32 | 64 | 96 | 200 | At the end |
+| --- | --- | --- | --- | --- | --- |
+| 320 | 5.4% | 1.8% | 0.9% | 0.45% | 0.04% |
+| 1,024 | 3.1% | 0.6% | 0.2% | 0.07% | 0.04% |
+| 4,096 | 1.6% | 0.12% | 0.03% | None | 0.04% |
+
+Those are for a drift alone. The margin is now `64 + 1024 (1 + (128 / age)^4)`. It costs a lone receiver some tens of steps. In the sum over traces it counts by how alike they are, and not by the square of that: an unlucky draw of a drift also makes them look unalike.
+[reading-the-real-traces.md](reading-the-real-traces.md) has the model's results with it.

@@ -61,6 +61,7 @@ class Sheet:
         self.source[self.part] = 0
         self.source[TONE] = 1
         self.period = draw.uniform(12, 30)
+        self.steps_taken = 0  # By the last solve, real or not.
 
     def wavelet(self, n: int) -> float:
         phase = 2 * (n / self.period - 1)
@@ -84,6 +85,7 @@ def pull(u: Array, springs: Array) -> Array:
 
 def solve(sheet: Sheet, receiver: Array | None) -> tuple[Array, Array, Any]:
     """Gives the first pass's states, the trace of a receiver with those weights, and figures."""
+    sheet.steps_taken = 0
     nx, ny = sheet.shape
     x, y = (slice(n * comm.rank // 2, n * (comm.rank + 1) // 2) for n in sheet.shape)
     rows = sbx.Box((x.start, 0, 0), (nx // 2, ny, 1))
@@ -98,6 +100,7 @@ def solve(sheet: Sheet, receiver: Array | None) -> tuple[Array, Array, Any]:
         return np.asarray(along_x * sheet.hears_x[x] + along_y - sheet.anchor[x] * u)
 
     def advance(amplitudes: Array) -> None:
+        sheet.steps_taken += 1
         v[...] += force() / sheet.mass[x] + amplitudes[0] * sheet.source[x]
         u[...] += v
 

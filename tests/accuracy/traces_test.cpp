@@ -2,11 +2,14 @@
 
 #include <cmath>
 #include <limits>
+#include <numbers>
 #include <vector>
 
 #include "sbx/error.hpp"
+#include "verify/traces/bands.hpp"
 #include "verify/traces/noise.hpp"
 #include "verify/traces/samples.hpp"
+#include "verify/traces/stored_audit.hpp"
 
 namespace sbx::run {
 namespace {
@@ -141,6 +144,52 @@ TEST(TraceNoise, IsReadAsItWasWritten) {
   EXPECT_EQ(TraceNoise::read(noise.write()).write(), noise.write());
   noise.growth = std::numeric_limits<double>::quiet_NaN();
   EXPECT_THROW(TraceNoise::read(noise.write()), Error);
+}
+
+/// The share of a tone's squares that the band keeps. The tone sets in slowly, and ends at once.
+double kept_of_tone(Band band, double cycles_a_step) {
+  double squares = 0;
+  for (int n = 0; n < 20'000; ++n) {
+    const double sample =
+        std::erfc(6 - n / 1000.0) * std::sin(2 * std::numbers::pi * cycles_a_step * n);
+    band.add(sample);
+    squares += sample * sample;
+  }
+  return band.squares() / squares;
+}
+
+TEST(Band, KeepsItsOwnSideAndNothingOfASignalThatTheRunCutsOff) {
+  EXPECT_NEAR(kept_of_tone(Band::above(0.04), 0.08), 1, 0.01);
+  EXPECT_LT(kept_of_tone(Band::above(0.04), 0.02), 1e-7);
+  EXPECT_NEAR(kept_of_tone(Band::below(0.004, 0), 0.001), 1, 0.02);
+  EXPECT_LT(kept_of_tone(Band::below(0.004, 0), 0.064), 3e-10);
+  EXPECT_EQ(kept_of_tone(Band::below(0.004, 20'000), 0.001), 0);
+}
+
+TEST(Band, TheHighestLiesJustUnderTheLastToneThatIsLoudEnough) {
+  std::vector<float> trace;
+  for (int n = 0; n < 2000; ++n) {
+    const double angle = 2 * std::numbers::pi * n;
+    trace.push_back(static_cast<float>(std::sin(0.01 * angle) + 0.7 * std::sin(0.05 * angle) +
+                                       0.1 * std::sin(0.2 * angle)));
+  }
+  const HighBand band = highest_band(trace, 1.0 / 8);
+  EXPECT_NEAR(band.cycles_a_step, 0.05, 0.004);
+  EXPECT_GT(band.share, 1.0 / 8);
+  EXPECT_EQ(highest_band(std::vector<float>(100), 1.0 / 8).share, 0);
+}
+
+TEST(StoredAudit, KeepsTheFirstStepsOfTheNoiseAndReadsAnAuditWithoutThem) {
+  StoredAudit audit{.step = 7};
+  auto first_version = audit.write();
+  first_version[0] = std::byte{1};
+  first_version.resize(first_version.size() - 2);
+  EXPECT_EQ(StoredAudit::read(first_version).step, 7);
+
+  audit.hearing.youth = {{{32, {{2, 1}}}}, {{0.5F, -1}}};
+  const Youth youth = StoredAudit::read(audit.write()).hearing.youth;
+  EXPECT_EQ(youth.samples, audit.hearing.youth.samples);
+  EXPECT_EQ(youth.readings.at(0).levels.at(0).loud, 2);
 }
 
 }  // namespace

@@ -282,6 +282,28 @@ int reports(double factor) {
   return count;
 }
 
+TEST(Ledger, SpendsLessForAnAuditButNeverLessInAStepThanALongRun) {
+  EXPECT_DOUBLE_EQ(thrift_for_audit({.tolerance = 1e-3, .steps = 500}), 0.05);
+  EXPECT_DOUBLE_EQ(thrift_for_audit({.tolerance = 1e-3, .steps = 10'000}), 0.25);
+  EXPECT_DOUBLE_EQ(thrift_for_audit({.tolerance = 1e-3, .steps = 500, .noise_share = 0.1}), 0.5);
+  EXPECT_EQ(thrift_for_audit({.tolerance = 1e-4, .steps = 2000}), 1);
+  EXPECT_EQ(thrift_for_audit(lab), 1);
+}
+
+TEST(Ledger, AimsASecondPassByWhatAThriftyOneSpent) {
+  Ledger ledger({.tolerance = 1e-3, .steps = 100});
+  ledger.set_thrift(0.05);
+  const auto take_pass = [&] {
+    ledger.note_energy(1);
+    for (int step = 1; step <= 100; ++step) ledger.book_steps(1, ledger.step_allowance(step));
+    return ledger.spent();
+  };
+  const double first = take_pass();
+  EXPECT_NEAR(first, 0.05 * kStepShare * 1e-6, 1e-12);
+  ledger.start_over(0.5);
+  EXPECT_NEAR(take_pass(), first / 2, 1e-12);
+}
+
 TEST(Cadence, AsksOftenOnlyWhileTheEnergyChanges) {
   EXPECT_EQ(reports(1.5), 1000);
   EXPECT_EQ(reports(0.7), 1000);

@@ -205,5 +205,60 @@ TEST(Audit, CostsASoundRunNoSecondPassAfterARestartOnOtherRanks) {
   }
 }
 
+/// A closed box with a smooth source, which counts the test steps after its last real one.
+class LongShot : public Basin<double> {
+ public:
+  static constexpr std::int64_t kSteps = 8000;
+  static constexpr std::int64_t kFew = 400;
+
+  explicit LongShot(const Folder* folder = nullptr, MPI_Comm comm = MPI_COMM_WORLD)
+      : Basin(lossy_for(8 * kSteps, folder),
+              {.side = 24, .receivers = {30, 100, 150, 220, 280, 330, 400, 470, 520}}, comm) {
+    solver.last_step = kSteps;
+    solver.sources = [](std::int64_t n) { return std::vector{ricker(n, 60, 7)}; };
+    solver.advance = [this, advance = solver.advance](auto amplitudes) {
+      if (run.steps_done() == kSteps && ++steps_after == stop_after) std::raise(SIGUSR1);
+      advance(amplitudes);
+    };
+  }
+
+  std::int64_t steps_after = 0;
+  std::int64_t stop_after = 0;
+};
+
+TEST(Audit, EndsEarlyByTheRealTracesAlsoAfterAStop) {
+  LongShot unbroken;
+  EXPECT_EQ(unbroken.solve().steps_given_up, 0);
+  EXPECT_LT(unbroken.steps_after, LongShot::kFew);
+
+  const Folder folder;
+  {
+    LongShot first(&folder);
+    first.stop_after = unbroken.steps_after / 2;
+    EXPECT_THROW(first.solve(), Error);
+  }
+  LongShot second(&folder);
+  second.solve();
+  EXPECT_LT(second.steps_after, LongShot::kFew);
+}
+
+TEST(Audit, ReadsTheTracesThatOtherRanksRecorded) {
+  const Folder folder;
+  LongShot(&folder).run_to(200);
+  const Team team(2);
+  if (team.comm == MPI_COMM_NULL) return;
+  LongShot shot(&folder, team.comm);
+  EXPECT_EQ(shot.run_to(LongShot::kSteps).steps_given_up, 0);
+  EXPECT_LT(shot.steps_after, LongShot::kFew);
+}
+
+// Sources that fire to the end leave no band quiet, so the real traces show nothing.
+TEST(Audit, DoesNotEndEarlyIfTheSignalHasEveryFrequency) {
+  LongShot shot;
+  shot.solver.sources = [](std::int64_t n) { return std::vector{n % 1000 == 10 ? 1.0 : 0.0}; };
+  EXPECT_EQ(shot.solve().steps_given_up, 0);
+  EXPECT_GT(shot.steps_after, 2 * LongShot::kFew);
+}
+
 }  // namespace
 }  // namespace sbx::test

@@ -1,6 +1,7 @@
 #include "verify/traces/samples.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cfloat>
 #include <cmath>
 #include <cstring>
@@ -144,6 +145,19 @@ std::vector<std::byte> Samples::pack(IndexRange receivers, IndexRange steps) {
     for (const auto& segment : *segments) segment.write(out, receivers, steps);
   }
   return bytes;
+}
+
+void Samples::in_order(std::span<const Segment> others,
+                       const std::function<void(std::int64_t, double)>& visit) {
+  close_rows();
+  std::vector<const Segment*> all;
+  for (const auto segments : std::array<decltype(others), 3>{stored_, new_, others}) {
+    for (const Segment& segment : segments) all.push_back(&segment);
+  }
+  std::ranges::sort(all, {}, &Segment::first_step);
+  for (const Segment* segment : all)
+    segment->for_each(
+        [&](auto receiver, auto /*step*/, double sample) { visit(receiver, sample); });
 }
 
 void Samples::count(std::int64_t receiver, double sample) {

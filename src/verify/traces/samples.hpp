@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <variant>
 #include <vector>
@@ -77,6 +78,9 @@ class Samples {
   /// The samples that no earlier call has returned.
   std::vector<std::byte> take_new();
   std::vector<std::byte> pack(IndexRange receivers, IndexRange steps = {});
+  /// Calls `visit(receiver, sample)` in the order of the steps, on these and on `others`.
+  void in_order(std::span<const Segment> others,
+                const std::function<void(std::int64_t, double)>& visit);
 
   struct Totals {
     double samples = 0;

@@ -10,7 +10,7 @@ namespace {
 
 using Serial = base::Serial<base::Integers::fixed>;
 
-constexpr std::uint8_t kFormatVersion = 1;
+constexpr std::uint8_t kFormatVersion = 2;
 constexpr std::int64_t kBins = 64;
 
 }  // namespace
@@ -51,14 +51,17 @@ std::vector<std::byte> StoredAudit::write() const {
   base::ByteWriter out(bytes);
   out.put(kFormatVersion);
   Serial::write(out, *this);
+  Serial::write(out, hearing.youth);
   return bytes;
 }
 
 StoredAudit StoredAudit::read(std::span<const std::byte> bytes) {
   base::ByteReader in(bytes, "audit");
-  if (in.get<std::uint8_t>() != kFormatVersion) in.fail("a newer sbx wrote it");
+  const auto version = in.get<std::uint8_t>();
+  if (version < 1 || version > kFormatVersion) in.fail("a newer sbx wrote it");
   StoredAudit stored;
   Serial::read(in, stored);
+  if (version > 1) Serial::read(in, stored.hearing.youth);
   in.expect_end();
   const Schedule& schedule = stored.schedule;
   const Hearing& hearing = stored.hearing;

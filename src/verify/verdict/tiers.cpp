@@ -24,8 +24,8 @@ constexpr double kProbeDrift = 1e-3;
 constexpr double kLeastFolds = 8;
 constexpr int kRescaledSamples = 4;
 constexpr int kTrustedSamples = 16;
-/// Each round of a balance has samples this many times as long as the last.
-constexpr int kLongerSamples = 8;
+/// A balance that would need more samples takes longer ones.
+constexpr int kManySamples = 128;
 /// The twin travels compressed, which adds this share to its energy in all.
 constexpr double kTwinNoise = 0.02;
 /// In its last eighth of the run's steps, its rise may quicken by this share of its first energy.
@@ -122,10 +122,11 @@ class Tiers {
   /// Whether the energy of what `load` gives changes, but for the reported losses, by at most
   /// `most` in a step. `least_samples` must agree on that.
   bool balances(const std::function<void()>& load, double most, int least_samples);
-  /// The same, of what the arrays hold.
-  bool balances(double most, int least_samples);
-  /// The same, by samples of so many steps. It has no answer if longer ones would do better.
-  std::optional<bool> balances_over(std::int64_t steps, double most, int least_samples,
+  /// That test on what the arrays hold, in rounds of about `most_steps` at most.
+  bool balances_within(std::int64_t most_steps, double most, int least_samples);
+  /// One round, with samples of so many `steps`. If longer ones would do better, it raises `steps`
+  /// and has no answer.
+  std::optional<bool> balances_over(std::int64_t& steps, double most, int least_samples,
                                     double most_samples);
 
   Trial* trial_;
@@ -218,28 +219,28 @@ bool Tiers::balances(const std::function<void()>& load, double most, int least_s
     trial_->exchanger().by_lossy_routes([&] {
       load();
       // In test steps that route's constants always round alike, which no more samples average out.
-      holds = balances_over(period_, most, least_samples, kRescaledSamples).value_or(false);
+      holds = balances_within(run_.steps / 128, most, least_samples);
     });
   }
   if (!holds) load();
-  return holds || balances(most, least_samples);
+  return holds || balances_within(run_.steps / 4, most, least_samples);
 }
 
 // Most of the scatter is in reading the energy, and a sample of many steps has no more of that.
-bool Tiers::balances(double most, int least_samples) {
-  for (std::int64_t steps = period_;; steps *= kLongerSamples) {
+bool Tiers::balances_within(std::int64_t most_steps, double most, int least_samples) {
+  for (std::int64_t steps = period_;;) {
     const auto most_samples =
-        static_cast<double>(std::max<std::int64_t>(run_.steps / 4 / steps, 4));
+        static_cast<double>(std::max<std::int64_t>(most_steps / steps, kRescaledSamples));
     if (const auto answer = balances_over(steps, most, least_samples, most_samples)) return *answer;
     least_samples = kTrustedSamples / 2;
   }
 }
 
 // Round-off scatters the residuals, so their mean counts only with its own uncertainty.
-std::optional<bool> Tiers::balances_over(std::int64_t steps, double most, int least_samples,
+std::optional<bool> Tiers::balances_over(std::int64_t& steps, double most, int least_samples,
                                          double most_samples) {
   const double limit = most * static_cast<double>(steps);
-  const bool may_lengthen = most_samples >= kLongerSamples * kTrustedSamples;
+  const bool may_lengthen = most_samples >= 2 * kTrustedSamples;
   const auto nodes = static_cast<double>(volume(trial_->state()[0].grid));
   double before =
       trial_->subject().solver->report ? exact_steps(period_).energy : trial_->energy(amplitude_);
@@ -281,8 +282,8 @@ std::optional<bool> Tiers::balances_over(std::int64_t steps, double most, int le
         mean - 4 * doubt > clearly * limit || 3 * scatter > clearly * limit * averaged_out;
     if (!std::isfinite(mean) || count >= most_samples || (hopeless && samples > 2)) return false;
     const double samples_needed = std::pow(3 * scatter / limit, 2);
-    if (may_lengthen && samples >= kTrustedSamples &&
-        samples_needed > kLongerSamples * kTrustedSamples) {
+    if (may_lengthen && samples >= kTrustedSamples && samples_needed > kManySamples) {
+      steps *= std::lround(std::min(scatter / limit, most_samples / kTrustedSamples));
       return {};
     }
   }
@@ -298,7 +299,8 @@ bool Tiers::errors_balance() {
   if (balances(load_probe, kProbeDrift * probe_energy_ / steps, 1)) return true;
   // A probe breaks constraints that the run's own errors keep, as in a water layer.
   load_errors(round_off_share());
-  is_unbalanced_ = !balances(kProbeDrift * trial_->rough_energy(amplitude_) / steps, 1);
+  is_unbalanced_ =
+      !balances_within(run_.steps / 4, kProbeDrift * trial_->rough_energy(amplitude_) / steps, 1);
   return !is_unbalanced_;
 }
 

@@ -1,0 +1,49 @@
+# A long run's audit reads the real traces
+
+Written by a model. The code is `share_by_real_traces` in `src/verify/traces/noise_run.cpp`, and `bands.cpp`.
+
+## The problem
+
+[The run of the noise](running-the-noise.md) charges all later ages the grid's largest value, growing as the cube of the age. That value is 30 to 70 times a receiver's own level, and the real growth is linear.
+So in a closed box it ended at 28 to 48% of the run, however long that was, though the true error was a twentieth of its limit. It was the largest part of a long run's overhead.
+
+## The design
+
+The real run was a run of the noise too, of full length. A linear step makes no frequency that its sources lack, so outside their band a recorded trace is its own error. In a trial on five closed boxes, the two matched to two digits above 1/16 cycle a step.
+
+A receiver may be charged the sum of four terms in place of the cube. It must first pass a gate: by half the age, it heard 1/16 of the grid's mean level. Others keep the cube.
+
+| Term | Covers |
+| --- | --- |
+| Its own level, growing as the square, with the margins of what was heard | A pocket that is filling |
+| 8 times a loud place, growing by the power that the grid shows | Rods, and slow media |
+| 8 times its recorded high band, over that band's share of the noise | Late arrivals, and light media |
+| 256 times its recorded low band, after the first quarter of the run | Drift, and very slow modes |
+
+The premise is that growth inside the signal's band also shows in one of these. Like the cube, it is not proved.
+
+- **The filters are causal.** A trace starts from rest, so a causal filter leaks nothing, however loud the trace is at its end. The trial used a window for the low band. That hides the end, where a drift is largest, and it needed a margin of 1,024 and a model of the schedule.
+- **The low cutoff is `1 / sqrt(steps * age)`.** A mode of frequency `w` grows by the cube until it turns, and then linearly, at `1.5 / (w age)^2` times the young slope. Above that cutoff the square covers this a hundred times over. The trial's band, two cycles in the run, left a gap there.
+- **One high band for each receiver:** the highest that holds an eighth of its noise. The trial took the best of 25, which costs 25 times the filtering, and is biased low.
+- **Each rank filters its own traces,** segment by segment, and only once the first two terms would pass. After a restart on other boxes, the old owners send theirs.
+- **A checkpoint holds the first samples of the noise** (format 2), up to a quarter of the run. A resumed audit ends as early as an unbroken one.
+
+## My wrong guess
+
+I first counted the low band from step 0. It was then the same at every receiver, and 30 times the other terms, and the audit ended no earlier. The source moves the field's mean by the double integral of its wavelet, which is a pulse with a flat spectrum.
+A drift has under 1% of its squares in the first quarter of a run, so that no longer counts.
+
+## What lost
+
+The first three rows are from the trial's model.
+
+| Option | Why not |
+| --- | --- |
+| Linear growth, with no real trace | It is under the truth for 92% of the pairs of draws in a light medium, and 83% with a drift |
+| Bounding the drift from the short run alone | It raised the misses. One draw of a drift needs a margin of thousands |
+| Passivity | It needs the hottest mode, and so the step's transpose |
+| Deleting the checks' own model of the traces (`listener.cpp`) | It still covers noise that entered on other boxes, in runs too short for this rule |
+
+## By itself
+
+`bench.overhead long --grid 64 64 16`, 50,000 steps: the audit took 390 steps. With the cube alone it had not passed at 11,038. The traces' error was 9.3e-5, against a limit of 2e-3.

@@ -196,6 +196,7 @@ inline sbx::TraceTable shoot(const Arguments& arguments, const std::string& fold
   Waves waves(grid, medium, arguments.number("q"), edge == Edge::pml, hypocentre,
               method == fft ? derive_by_fft(run, domain) : derive_by_lines(run, domain, method));
   declare(run, grid, medium, waves, weights);
+  run.independent();  // Its output uses nothing of an inversion's earlier runs.
 
   std::vector<sbx::Series<Real>> movie;
   for (const char* name : {"movie_vx", "movie_vy", "movie_vz"})

@@ -26,6 +26,9 @@ The pins come from the probe and not from the real state, so a save's error alwa
 
 The first form left the exchanges' noise out of those steps. It pinned 30% of some PML memories, which are 0 in water in an exact run but hold noise in a lossy one. They took 14 bits a value where the others took 8. Now the priced noise goes in.
 
+Where some arrays are equal over a whole region, as the normal stresses and their memories are in a sea, exact values cost 27 bits three times. So each of their streams holds the first array's values there, rounded, and its own exact difference, which is 0 or round-off. All get one error, which is a pressure.
+That repeats the rounded part in each stream, but any reader still decodes one array alone. Three equal errors have at most three times the sum of their own energies, so they get a third of the variance.
+
 A constraint on three arrays, or a fixed ratio of two, is not found. If it covers much of the grid, the followed error grows, and the fields stay lossless (`AnErrorThatPushesForEverIsNeverMade`). If it covers a few nodes, only the verdict can show it, as with weights that a user gives.
 
 ## What an error costs
@@ -72,6 +75,7 @@ The ledger gives a late one of 30 restarts a twentieth of the first one's error,
 
 ## Not done
 
-- The three normal stresses in water are each stored exactly, at 27 bits. One rounded pressure and two exact differences would take about 8. A sea of an eighth of the depth costs the example 12% of its bytes, and a deep one far more.
+- Ties are shared only if they fill a third of the box around them on a rank. A sea beside a distant pond stays exact.
+- With no `SBX_STORE`, the example's inversion frees a trial's stores by removing its folder. No call frees a finished run in `SBX_STORE` while its job goes on.
 - A slow relaxation whose error shows as a steady rise makes all the fields lossless, though its cost has allowed for that.
 - `compress = round_off` takes no test steps, so it rounds none of these fields.

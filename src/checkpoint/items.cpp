@@ -170,7 +170,8 @@ bool is_changed(const auto& item, const std::map<std::string, std::uint64_t>& me
 
 /// `allowed`, and the error in the result, are this rank's part of an energy in the items' unit.
 template <class T>
-codec::EncodedField encode_measured(Field<T> field, const MeasuredArray& measured, double allowed) {
+codec::EncodedField encode_measured(Field<T> field, const MeasuredArray& measured, double allowed,
+                                    const codec::Ties* ties) {
   codec::Pins pins = measured.pins.value();
   if (field.norm == Norm::energy) {
     for (std::int64_t i = 0; i < std::ssize(field.values); ++i) {
@@ -181,7 +182,8 @@ codec::EncodedField encode_measured(Field<T> field, const MeasuredArray& measure
   // The codec spreads its error evenly, so any node's weight is as good as the mean.
   const double weight = measured.cost / static_cast<double>(volume(field.grid));
   field.norm = Norm::l2;
-  auto coded = codec::encode_field(field, allowed / weight, pins);
+  auto coded = codec::encode_field(field, allowed / weight, pins, ties);
+  if (ties != nullptr) coded.error += ties->rounded.error;
   coded.error *= weight;
   return coded;
 }
@@ -377,15 +379,44 @@ std::vector<double> Items::limits(std::span<const double> floors, double error_e
   return limits;
 }
 
+// The energy of n equal errors is at most n times the sum of their own, so each gets 1 / n.
+auto Items::encode_ties(std::span<const double> limits) const -> TiesByLeader {
+  std::map<std::string, std::vector<double>> variances;
+  for (std::size_t i = 0; i < items_.size(); ++i) {
+    const std::string& name = wants_.items[i].name;
+    const MeasuredArray* own = measured(name);
+    if (own != nullptr && own->ties && !is_exact(name) && limits[i] > 0)
+      variances[own->ties->leader].push_back(limits[i] / own->cost);
+  }
+  TiesByLeader all;
+  const auto add = [&](const auto& any) {
+    if constexpr (requires { any.values; }) {
+      const auto& [leader, fields, places] = measured_.at(any.name).ties.value();
+      const auto& each = variances[leader];
+      // One field that stayed exact would differ from the others.
+      if (std::ssize(each) != fields) return;
+      auto ties = codec::encode_ties(any, places, std::ranges::min(each) / fields);
+      if (ties) all.emplace(leader, std::move(*ties)).first->second.rounded.error *= fields;
+    }
+  };
+  for (std::size_t i = 0; i < items_.size(); ++i) {
+    if (variances.contains(wants_.items[i].name)) visit_dense(add, items_[i]);
+  }
+  return all;
+}
+
 /// The error in the result is what the budget is charged.
 template <class Array>
-codec::EncodedField Items::encode_array(Array array, double limit, bool exact) const {
+codec::EncodedField Items::encode_array(Array array, double limit, const TiesByLeader& ties,
+                                        bool exact) const {
   if (volume(array.box.extent) == 0) return {};
   if constexpr (requires { array.norm; }) {
     if (exact || is_exact(array.name)) {
       array.norm = Norm::lossless;
     } else if (const MeasuredArray* own = measured(array.name)) {
-      auto field = encode_measured(array, *own, codec::share_of(limit, array.box, array.grid));
+      const auto tied = own->ties ? ties.find(own->ties->leader) : ties.end();
+      auto field = encode_measured(array, *own, codec::share_of(limit, array.box, array.grid),
+                                   tied != ties.end() ? &tied->second : nullptr);
       field.error *= unit_;
       return field;
     }
@@ -407,6 +438,7 @@ Coded Items::encode(std::span<const double> floors, std::optional<double> error_
   }
   // A piece seldom fits the holes in the heap, whose pages would stay resident beside it.
   malloc_trim(0);
+  const auto ties = encode_ties(limit);
   Coded coded;
   for (std::size_t i = 0; i < items_.size(); ++i) {
     if (!is_saved(items_[i])) continue;
@@ -416,7 +448,7 @@ Coded Items::encode(std::span<const double> floors, std::optional<double> error_
         coded.measures.emplace_back();
         coded.sections.push_back(std::move(packed[i].second));
       } else {
-        auto field = encode_array(any, limit[i], !error_energy);
+        auto field = encode_array(any, limit[i], ties, !error_energy);
         coded.boxes.push_back(wants_.boxes[i]);
         // A restart weighs the levels with the medium as it is before any step.
         const bool has_changed = is_changed(any, media_);
@@ -432,12 +464,13 @@ Coded Items::encode(std::span<const double> floors, std::optional<double> error_
 
 double Items::round_trip(std::span<const double> floors, double error_energy) const {
   const std::vector<double> limit = limits(floors, error_energy);
+  const auto ties = encode_ties(limit);
   double error = 0;
   for (std::size_t i = 0; i < items_.size(); ++i) {
     const auto pass = [&](const auto& any) {
       if constexpr (!kIsBytes<decltype(any)>) {
         if (is_exact(any.name)) return;
-        const auto field = encode_array(any, limit[i]);
+        const auto field = encode_array(any, limit[i], ties);
         if (field.max_error > 0) decode(any, field.bytes);
         const MeasuredArray* own = measured(any.name);
         if (own == nullptr || own->has_energy) error += field.error;

@@ -103,8 +103,12 @@ class Items {
   bool is_exact(const std::string& name) const;
   /// What each item's squared error may be, over the whole grid.
   std::vector<double> limits(std::span<const double> floors, double error_energy) const;
+  /// By the name of each group's leader. Each error is raised for the others that go with it.
+  using TiesByLeader = std::map<std::string, codec::Ties>;
+  TiesByLeader encode_ties(std::span<const double> limits) const;
   template <class Array>
-  codec::EncodedField encode_array(Array array, double limit, bool exact = false) const;
+  codec::EncodedField encode_array(Array array, double limit, const TiesByLeader& ties,
+                                   bool exact = false) const;
 
   bool exact_;
   std::set<std::string> exact_names_;

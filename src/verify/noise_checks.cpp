@@ -402,6 +402,7 @@ double NoiseChecks::load_save_error(double allowed, std::uint64_t seed) {
   apply_rounding_costs();
   trial_->load_rest();
   trial_->add_probe(identity_->sizes, 1, seed);
+  MeasuredRounding(*trial_, *identity_, *findings_).tie_state();
   const StateCopy probe = trial_->copy_state();
   const double stated = round_trip(allowed, findings_->rounding_costs.empty());
   probe.add_to_state(-1);

@@ -34,6 +34,24 @@ void for_half_of_the_nodes(std::span<T> values, const Part& part, bool half, con
   });
 }
 
+/// Calls `work(other, place)` wherever another array equals this one, and this one is not 0.
+void for_each_tie(State& state, const Findings& findings, std::size_t array,
+                  std::span<const double> largest, const auto& work) {
+  const Part& part = state[array];
+  const double zero = kRoundOff * largest[array];
+  state.visit(array, [&](auto values) {
+    state.for_each([&](auto others, std::size_t other) {
+      if (other == array || state[other].grid != part.grid || state[other].box != part.box ||
+          state[other].indices || findings.outputs[other] != 0)
+        return;
+      const double near = kRoundOff * std::min(largest[array], largest[other]);
+      for (std::int64_t i = 0; i < std::ssize(values); ++i) {
+        if (std::abs(values[i] - others[i]) <= near && std::abs(values[i]) > zero) work(other, i);
+      }
+    });
+  });
+}
+
 }  // namespace
 
 bool fit_the_norms(const Subject& subject, std::span<const double> costs) {
@@ -119,7 +137,9 @@ void MeasuredRounding::find_pins() {
   for (std::size_t array = 0; array < state.size(); ++array) {
     auto* own = find(array);
     if (own == nullptr) continue;
-    const auto pinned = own->pins.emplace(pins_of(array, largest)).count();
+    find_ties(array, largest);
+    const auto tied = own->ties ? own->ties->places.count() : 0;
+    const auto pinned = own->pins.emplace(pins_of(array, largest)).count() - tied;
     free[array] = static_cast<double>(volume(state[array].box.extent) - pinned);
   }
   trial_->subject().comm->start_all_reduce(std::span(free), MPI_SUM).wait();
@@ -165,24 +185,66 @@ void MeasuredRounding::load_reachable_state() {
 
 codec::Pins MeasuredRounding::pins_of(std::size_t array, std::span<const double> largest) const {
   State& state = trial_->state();
-  const Part& part = state[array];
-  codec::Pins pins(volume(part.box.extent));
-  const double zero = kRoundOff * largest[array];
+  codec::Pins pins(volume(state[array].box.extent));
   state.visit(array, [&](auto values) {
     for (std::int64_t i = 0; i < std::ssize(values); ++i) {
-      if (!(std::abs(values[i]) > zero)) pins.add(i);
+      if (!(std::abs(values[i]) > kRoundOff * largest[array])) pins.add(i);
     }
-    state.for_each([&](auto others, std::size_t other) {
-      if (other == array || state[other].grid != part.grid || state[other].box != part.box ||
-          state[other].indices || findings_->outputs[other] != 0)
-        return;
-      const double near = kRoundOff * std::min(largest[array], largest[other]);
-      for (std::int64_t i = 0; i < std::ssize(values); ++i) {
-        if (std::abs(values[i] - others[i]) <= near) pins.add(i);
-      }
-    });
   });
+  for_each_tie(state, *findings_, array, largest,
+               [&](std::size_t, std::int64_t place) { pins.add(place); });
   return pins;
+}
+
+// A group's places are those where just its fields are equal, as the normal stresses are in a sea.
+void MeasuredRounding::find_ties(std::size_t leader, std::span<const double> largest) {
+  constexpr double kLeastShare = 1.0 / 256;
+  State& state = trial_->state();
+  const auto is_free = [this](std::size_t array) {
+    const auto* own = find(array);
+    return own != nullptr && own->kind == Kind::automatic && !own->ties;
+  };
+  if (!is_free(leader)) return;
+  std::vector<double> counts(state.size());
+  for_each_tie(state, *findings_, leader, largest,
+               [&](std::size_t other, std::int64_t) { ++counts[other]; });
+  trial_->subject().comm->start_all_reduce(std::span(counts), MPI_SUM).wait();
+  const double least = kLeastShare * static_cast<double>(volume(state[leader].grid));
+  std::vector<std::size_t> group{leader};
+  for (std::size_t other = 0; other < state.size(); ++other) {
+    const bool is_alike =
+        is_free(other) && state[other].array.index() == state[leader].array.index();
+    if (counts[other] >= least && is_alike) group.push_back(other);
+  }
+  const auto fields = static_cast<int>(group.size());
+  if (fields == 1 || fields > INT8_MAX) return;
+  // Each follower adds 1, and any other field spoils the place.
+  std::vector<std::int8_t> followers(volume(state[leader].box.extent));
+  for_each_tie(state, *findings_, leader, largest, [&](std::size_t other, std::int64_t place) {
+    std::int8_t& count = followers[place];
+    count = static_cast<std::int8_t>(count >= 0 && std::ranges::count(group, other) > 0 ? count + 1
+                                                                                        : -1);
+  });
+  codec::Pins places(std::ssize(followers));
+  for (std::int64_t i = 0; i < std::ssize(followers); ++i) {
+    if (followers[i] == fields - 1) places.add(i);
+  }
+  for (const std::size_t array : group) find(array)->ties = {state[leader].item, fields, places};
+}
+
+void MeasuredRounding::tie_state() const {
+  State& state = trial_->state();
+  state.for_each([&](auto leaders, std::size_t leader) {
+    for (std::size_t array = 0; array < state.size(); ++array) {
+      const auto* own = find(array);
+      if (array == leader || own == nullptr || !own->ties ||
+          own->ties->leader != state[leader].item)
+        continue;
+      state.visit(array, [&]<class T>(std::span<T> values) {
+        own->ties->places.for_each([&](std::int64_t i) { values[i] = static_cast<T>(leaders[i]); });
+      });
+    }
+  });
 }
 
 // One step shows what an error gives to the other arrays, and the share b of it that each node
@@ -195,11 +257,13 @@ double MeasuredRounding::cost_of_memory(std::size_t array) {
   if (findings_->outputs[array] != 0) return 0;
   State& state = trial_->state();
   const codec::Pins& pins = find(array)->pins.value();
+  const auto& ties = find(array)->ties;
   const double size = findings_->amplitude * identity_->sizes[array];
   const auto for_free_nodes = [&](const auto& work) {
     state.visit(array, [&]<class T>(std::span<T> values) {
       for_each_node(values, state[array], 1, [&](T& value, std::uint64_t bits, auto /*node*/) {
-        if (!pins.has(&value - values.data()))
+        const auto place = &value - values.data();
+        if (!pins.has(place) || (ties && ties->places.has(place)))
           work(value, static_cast<T>(bits >> 63 ? size : -size));
       });
     });

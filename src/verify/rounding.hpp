@@ -33,6 +33,8 @@ class MeasuredRounding {
   void apply(std::span<const double> costs);
   /// Leaves noise in the state that has only what steps can make, such as no shear in water.
   void load_reachable_state();
+  /// Gives a probe the ties that real states have.
+  void tie_state() const;
 
  private:
   /// Null for an array that is not measured.
@@ -40,6 +42,7 @@ class MeasuredRounding {
   [[nodiscard]] double probe_energy() const;
   void find_pins();
   [[nodiscard]] codec::Pins pins_of(std::size_t array, std::span<const double> largest) const;
+  void find_ties(std::size_t leader, std::span<const double> largest);
   [[nodiscard]] double cost_of_memory(std::size_t array);
 
   Trial* trial_;

@@ -55,6 +55,38 @@ TEST(Pins, ComeBackBitForBitAndTheRestWithinItsBound) {
   }
 }
 
+TEST(Pins, ThatAreTiedGetOneErrorAndKeepTheirDifference) {
+  Layered first;
+  Layered second;
+  Pins water(volume(first.box.extent));
+  for (std::int64_t i = 0; i < std::ssize(first.values); ++i) {
+    const std::int64_t z = i % first.box.extent[2];
+    if (z >= 40 && z < 43) water.add(i);
+    if (z == 42) second.values[i] += 0.25F;
+    if (z > 42) second.values[i] *= 2;
+  }
+  const auto field_of = [](Layered& one) {
+    return Field<float>{"x", one.values, one.grid, one.box, Norm::l2};
+  };
+  const Ties ties = encode_ties(field_of(first), water, 1e-8).value_or(Ties{});
+  ASSERT_EQ(ties.places, &water);
+  std::vector<std::vector<float>> errors;
+  for (Layered* one : {&first, &second}) {
+    const EncodedField coded = encode_field(field_of(*one), 1e-4, one->pins, &ties);
+    auto& error = errors.emplace_back(one->values.size());
+    decode_field<float>(coded.bytes, one->box, error);
+    std::ranges::transform(error, one->values, error.begin(), std::minus{});
+    EXPECT_LE(std::max(std::ranges::max(error), -std::ranges::min(error)), coded.max_error);
+  }
+  double squares = 0;
+  water.for_each([&](std::int64_t i) {
+    EXPECT_NEAR(errors[0][i], errors[1][i], i % first.box.extent[2] == 42 ? 3e-7 : 0);
+    squares += std::pow(errors[0][i], 2);
+  });
+  EXPECT_GT(squares, 0);
+  EXPECT_LE(squares, 1e-8 * water.count());
+}
+
 TEST(Pins, FillAnyOtherBoxAlike) {
   Layered field;
   const EncodedField coded = field.encode(Norm::l2);

@@ -158,17 +158,19 @@ EncodedField encode_field(const WavePair<T>& pair, double allowed) {
 }
 
 template <class T>
-EncodedField encode_field(const Field<T>& field, double allowed, const Pins& pins) {
+EncodedField encode_field(const Field<T>& field, double allowed, const Pins& pins,
+                          const Ties* ties) {
   auto source = field::source_of(field);
   const std::int64_t pinned = pins.count();
   if (pinned == 0) return field::encode(source, field::goal_of(field, allowed));
   SBX_ASSERT(pins.fits(std::ssize(field.values)));
-  const Box free = field::box_of_free_values(field.box.extent, pins);
+  const Box free = field::box_around(field.box.extent, pins, false);
   std::int64_t not_zero = 0;
   pins.for_each([&](std::int64_t place) { not_zero += field.values[place] != 0 ? 1 : 0; });
   // The lossy part would cost more than the last quarter of the exact values.
-  if (allowed == 0 || volume(free.extent) == 0 || 4 * not_zero > 3 * std::ssize(field.values))
-    return field::encode(source, {});
+  const bool is_futile =
+      allowed == 0 || volume(free.extent) == 0 || 4 * not_zero > 3 * std::ssize(field.values);
+  if (is_futile && ties == nullptr) return field::encode(source, {});
 
   field::Header header = source.header;
   field::crop(source, free);
@@ -176,13 +178,30 @@ EncodedField encode_field(const Field<T>& field, double allowed, const Pins& pin
   // Weights tell which values count. With none, each has its even share of the error.
   if (field.norm != Norm::energy) allowed = share_of(allowed, free, field.box.extent);
   EncodedField result = field::encode(source, field::goal_of(allowed, free));
+  if (ties != nullptr)
+    result.max_error = std::max(result.max_error, field::most_error_of<T>(field.values, *ties));
   header.has_pins = true;
   header.info.error = result.error;
   header.info.max_error = result.max_error;
   const auto lossy = std::exchange(result.bytes, field::bytes_of(header));
   base::ByteWriter out(result.bytes);
-  field::write_with_pins<T>(lossy, field.values, pins, out);
+  field::write_with_pins<T>(lossy, field.values, pins, ties, out);
   return result;
+}
+
+template <class T>
+std::optional<Ties> encode_ties(const Field<T>& leader, const Pins& places, double variance) {
+  const Box box = field::box_around(leader.box.extent, places, true);
+  const auto nodes = volume(box.extent);
+  if (nodes == 0 || nodes > field::kMostNodesToATie * places.count()) return {};
+  auto source =
+      field::source_of(Field<T>{leader.name, leader.values, leader.grid, leader.box, Norm::l2});
+  field::crop(source, box);
+  Ties ties{&places,
+            {},
+            field::encode(source, field::goal_of(variance * static_cast<double>(nodes), box))};
+  places.for_each([&](std::int64_t place) { ties.values.push_back(leader.values[place]); });
+  return ties;
 }
 
 FieldInfo inspect_field(std::span<const std::byte> bytes) {
@@ -217,8 +236,10 @@ template Survey survey(const Field<float>&);
 template Survey survey(const Field<double>&);
 template EncodedField encode_field(const WavePair<float>&, double);
 template EncodedField encode_field(const WavePair<double>&, double);
-template EncodedField encode_field(const Field<float>&, double, const Pins&);
-template EncodedField encode_field(const Field<double>&, double, const Pins&);
+template EncodedField encode_field(const Field<float>&, double, const Pins&, const Ties*);
+template EncodedField encode_field(const Field<double>&, double, const Pins&, const Ties*);
+template std::optional<Ties> encode_ties(const Field<float>&, const Pins&, double);
+template std::optional<Ties> encode_ties(const Field<double>&, const Pins&, double);
 template void decode_field(std::span<const std::byte>, const Box&, std::span<float>,
                            std::span<float>);
 template void decode_field(std::span<const std::byte>, const Box&, std::span<double>,

@@ -8,6 +8,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -50,12 +51,25 @@ struct EncodedField {
 template <class T>
 EncodedField encode_field(const WavePair<T>& pair, double allowed);
 
+/// Pinned places at which some fields are equal, or nearly so. Each of their streams holds one
+/// field's values there, rounded, and its own exact differences from those. So all get one error.
+struct Ties {
+  const Pins* places = nullptr;
+  std::vector<double> values;  ///< Of that field, before they were rounded.
+  EncodedField rounded;
+};
+
+/// Aims at an error with this variance. There are none if the places are too scattered to gain.
+template <class T>
+std::optional<Ties> encode_ties(const Field<T>& leader, const Pins& places, double variance);
+
 /// `allowed` applies to `Norm::l2`, `gradient` and `energy`, as a squared norm. For the first two
 /// the whole grid's is `bound^2` times the sum of the floors. The other norms need only `bound`.
 /// `pins` is for `l2` and `energy`. Those values are kept bit for bit, but then no sum is, unless
-/// its weights are 0 there.
+/// its weights are 0 there. The error of `ties` is not part of the result's `error`.
 template <class T>
-EncodedField encode_field(const Field<T>& field, double allowed, const Pins& pins = {});
+EncodedField encode_field(const Field<T>& field, double allowed, const Pins& pins = {},
+                          const Ties* ties = nullptr);
 
 /// What a stream says about itself.
 struct FieldInfo {

@@ -25,9 +25,11 @@ The earlier count, of 535, was of a run with 400 steps. It hid the largest item,
 | Its collectives; rank 0's CPU seconds | 825; 2.0 | 359; 0.67 |
 | 16 machines of one rank, 64^3, 400 steps: s; collectives | 10.5, 9.5; 514 | 9.2, 11.4; 352 |
 | 64 machines, likewise | 26.6; 514 | 20.9; 351 |
+| 128 machines, likewise | Not run | 38.1; 353 |
 
-The loaded runs had cores of their own, and were ended after the recovery, so **their answers were not checked.** The others ran to their end, with traces within 6.3e-6 of an exact run's.
-They shared 24 cores under a load of 60 to 140, so only their counts mean much. "After" also has other changes of the same day. Nothing was run on 128 nodes, or on separate machines.
+The loaded runs had cores of their own. They and the run on 128 were ended after the recovery, so **their answers were not checked.** A further loaded run of 200 steps took 9.9 s and 358 collectives, and its traces were within 7.1e-7 of an exact run's.
+Those on 16 and 64 machines were within 6.3e-6. Runs on 16 and more shared 24 cores under a load of 60 to 170, so only their counts mean much. "After" also has other changes of the same day. Nothing was run on separate machines.
+A run of only 100 steps on 64 machines priced its noise again in the restart, before these changes too, for 80 collectives more. I did not find out why.
 **The count of 60 was missed.** About 250 of the 351 are round trips, and the rest broadcasts.
 
 ## The changes

@@ -28,13 +28,24 @@ The floor is one whole step, since only that has the same bits on any boxes.
 | The deposits of a linear step with no outputs go by the star | For `examples/elastic`, 13.8 MB to about 4 | They are compared to 5e-4, by exact steps |
 | Prices that were put off also take the star's bits | Three whole steps at that solver's first save | The step by whole blocks has just been compared |
 | A resume fires no source alone if each step's sum has the store's digits | Up to 64 local steps, 1.9 s on this grid | The sum must agree to a quarter of what its faintest source may differ by |
+| A save fires the sources with local exchanges first | One step of zeros by whole blocks at each save of a run with no fingerprint. Such a step took 0.4 to 2 s on 128 machines | If they send only zeros, the result is the same. If not, a real step follows |
 | The ladder's certificate is gone | Four local steps in a first shot, and about 180 lines | A later shot takes the three rungs again, so it detects more. By the star that replaces eight local steps. **Plain plans pay three raw steps** |
+
+`python3 -m bench.bill --side 128` gives raw steps, with the answers checked. Each row is one run, and the last has other changes of 0.7 too, such as cheaper sums. The host was too busy for seconds to mean anything.
+
+| | First start | Looks, saves, end | Later shot | Spare | Resume | No spare |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.6 | 16.0 | 30.9 | 3.3 | 1.3 | 1.2 | 8.1 |
+| A prototype of the first two rows | 12.0 | 18.9 | 3.3 | 1.0 | 0.8 | 5.4 |
+| Now | 9.6 | 21.1 | 4.0 | 1.0 | 0.7 | 5.9 |
+
+A later shot pays for its rungs. Nothing here was timed on separate machines. What is left of a start is mostly CPU time: about 115 local steps, of which 64 fire one source each, and some 500 reductions at 50 places.
 
 ## The marks by the star, again
 
 [They lost once](exact-steps-of-a-start.md#the-marks-by-the-star-lost), since they allowed for the star's round-off and so let larger edits pass. The allowance now comes from the first colour and its twin, both exact, as it always did.
 One more step takes that twin by the star. The other four colours follow it only if, in every array, it is at most twice as far from the exact step in squares as the exact twin was, and if it sent under half the bytes.
-The ratio was 1.2 for `sbx-wave` and 1.9 for a small sheet. A resume takes exact steps, as before.
+The ratio was 1.2 for `sbx-wave` and 1.9 for a small sheet, and 4 x 4 machines passed too. A resume takes exact steps, as before.
 
 One cell of a float32 `Basin` of 96 x 96 by FFTs was edited before a resume that rounded otherwise. These many of 12 were refused. No sound resume was.
 
@@ -59,6 +70,8 @@ The elastic solver gains little from this. A probe of one array leaves most of i
 | No marks in a lossy run that saves nothing | Its end needs them to tell a sum in another order from an edit. Without them, such a solver would start over exactly |
 | Marks with a stand-in for the operator, which sends nothing | Not built. Local steps [have missed edits before](bugs/resume-by-local-steps-alone.md), and the symbol would need marks of its own |
 | No source alone in a first start | The last digits of the step's sum would [serve on the same CPU](arrays-without-energy.md#stores-that-06-began). On another, a faint source would get a sound restart refused |
+| Leaving out the arrays that hear nothing of a probe | Built, with the same bits. The elastic solver's start took 12.1 and 12.2 s of CPU, against 12.0 and 12.6. Its marks are 198 steps for 33 arrays, and most probes reach every array with energy |
+| One step for all colours of an array that acts only at its own node | It would spare that solver 45 of 271 steps. But a coupling at one node, as at the end of a rod, would give other marks than an older store has |
 | A look with no whole blocks | A prototype sent 0.3 raw steps in place of 1.1. Beside a stiff block it read round-off 3 times too low, and nothing else compares the two routes on the real state. A run of 50,000 steps has seven looks, so they are not in its p99. In a run of 400 they are |
 | One test for looks and sums | A bias that follows the waves cancels in a sum, and builds up in the run. A look cannot see a flip |
 | Spreading the tests over later steps | They use the solver's own arrays, so each part would park the state again |

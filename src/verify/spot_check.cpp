@@ -14,7 +14,8 @@ SpotCheck::SpotCheck(Trial& trial, const Identity& identity, const Findings& fin
           .amplitude = findings.amplitude, .shares = findings.shares, .outputs = findings.outputs} {
   findings_.shares.resize(identity.sizes.size());
   findings_.outputs.resize(identity.sizes.size());
-  sources_ = fire_sources(trial);
+  fire_sources(trial);
+  sources_ = trial.state().sketch();
 }
 
 std::uint64_t SpotCheck::step_digest(Trial& trial) const {
@@ -35,7 +36,8 @@ std::uint64_t SpotCheck::step_digest(Trial& trial) const {
 // An operator may have changed its route. A quiet array then holds what that does to a loud one.
 bool SpotCheck::same_sources(Trial& trial) const {
   const auto& sizes = identity_->sizes;
-  Sketch now = fire_sources(trial);
+  trial.repeat([&] { fire_sources(trial); });
+  Sketch now = trial.state().sketch();
   double loudest = 0;
   for (std::size_t array = 0; array < sizes.size(); ++array) {
     if (findings_.shares[array] > 0) loudest = std::max(loudest, now.norm(array) / sizes[array]);
@@ -56,16 +58,14 @@ std::uint64_t SpotCheck::answer_probe(const LocalSteps& steps) const {
   return echo.digest;
 }
 
-// Its exchanges are real, since what local copies give depends on an operator's route.
-Sketch SpotCheck::fire_sources(Trial& trial) const {
-  if (!identity_->by_amplitudes) return trial.source(identity_->source_step.value_or(0));
+void SpotCheck::fire_sources(Trial& trial) const {
   trial.load_rest();
+  if (!identity_->by_amplitudes) return trial.step(identity_->source_step.value_or(0));
   // Each is on its own scale, so that none hides in another's units.
   std::vector<double> amplitudes(trial.sources(0).size(), 1);
   for (std::size_t i = 0; i < std::min(amplitudes.size(), identity_->scales.size()); ++i)
     amplitudes[i] = std::max(unit_of_scale(identity_->scales[i]), kLeastUnit);
   trial.advance(amplitudes);
-  return trial.state().sketch();
 }
 
 }  // namespace sbx::run

@@ -21,7 +21,7 @@ class SpotCheck {
  private:
   /// Leaves the answer in the state, and returns this rank's digest.
   std::uint64_t answer_probe(const LocalSteps& steps) const;
-  Sketch fire_sources(Trial& trial) const;
+  void fire_sources(Trial& trial) const;
 
   const Identity* identity_;
   Findings findings_;

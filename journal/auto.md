@@ -225,6 +225,9 @@ A run by `edges` was always lossy under `auto`, since its route differs from the
 
 The host's noise is far over 3%, so the calls are the evidence. In the slow run of `auto`, busy cores had probably made the link read as slower.
 
+`sbx-wave` by `edges` took 2,500 steps on 96 x 96 x 32 cells and two machines, once each way. With no cap, `off` took 6.23 s and `auto` 6.15, with the same traces. At 25 MB/s `auto` was lossy, and took 8.4 s.
+When the cap came only after the first save, it changed to edge modes and took 8.7 s. The traces of those two were off by 2.3e-5 and 1.9e-5.
+
 Test steps take the route that the run is expected to take when it starts. If they always went by edge modes, an exact run would hold both routes. If they never did, a run that becomes lossy would take its marks twice.
 The rule now also counts 16 raw steps for the exact data of the looks, the sums and the verdict, so a very short run on a slow link stays exact.
 

@@ -54,3 +54,8 @@ With no archive, a shared output folder's mark already refuses a start that cann
 ## What stays
 
 If the killed job could not write to its archive at all, nothing is left that knows of it but the absent disks. The start then looks exactly like a sound one. It deletes nothing on them.
+
+## A machine with written files
+
+A start is refused if it lacks a machine on whose own disk the program has written. A model that tested this found that a pause of 6 s so ended a job, though the machine was back at once.
+Under `sbx node` the ranks now wait for it as for a holder, for the whole `--wait`. That is what makes an idle member ask for its ranks.

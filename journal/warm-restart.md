@@ -71,7 +71,8 @@ My first fix for a start that slept refused it at its claim. Two racing jobs the
 
 ## What is left
 
-The round trips are spread over some 130 places, with three or fewer in most. At 30 ms each they take 7.5 s on 128 machines, so I estimate 17 to 19 s there.
+The round trips are spread over some 130 places, with three or fewer in most. A later profile of a first start on 128 separate machines had 24.3 s before the restore, with 2.3 of rank 0's own work. The link's timing was 5.2 of them and the inputs 4.7, which a restart now skips.
+So I estimate about 25 s for a recovery there, where the target is 12.
 
 - Twelve plans take three each: the agreement, the relay and the census. They could be made side by side.
 - Eleven communicators are made, and each takes MPI several sums. Five serve only collectives, and could borrow their parent.

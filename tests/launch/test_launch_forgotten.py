@@ -12,20 +12,25 @@ from tests.support.mpirun import BUILD, PYTHON, needs_open_mpi
 
 pytestmark = needs_open_mpi
 # Takes the test's folder and the names of its runs. A run steps until there is a file NAME.end.
+# With {} in its name, it has a folder on each machine, and writes there.
 PROGRAM = """if True:
-    import pathlib, sys, time, numpy as np, sbx
+    import os, pathlib, sys, time, numpy as np, sbx
     from mpi4py import MPI
     comm, root = MPI.COMM_WORLD, pathlib.Path(sys.argv[1])
     for name in sys.argv[2:]:
+        folder = root / name.format(os.environ["SBX_MACHINE"])
+        folder.mkdir(exist_ok=True)
         u = np.zeros((12 // comm.size, 4, 4))
 
         def after_step(step):
             time.sleep(0.02)
+            if "{}" in name:
+                (folder / f"frame{step}").touch()
             if comm.bcast((root / f"{name}.end").exists()):
                 run.end_here("for_now")
 
         with sbx.exit_on_error(), sbx.Run(
-                comm, steps=100000, checkpoint_folder=root / name, progress=False, compress="off",
+                comm, steps=100000, checkpoint_folder=folder, progress=False, compress="off",
                 checkpoint_every_steps=5, checkpoint_fingerprint=name,
                 checkpoint_copies=1 if name == "single" else 2,
                 checkpoint_archive=root / "archive" if name == "archived" else "") as run:
@@ -81,6 +86,17 @@ def test_a_holder_that_has_lost_its_place_brings_its_pieces(nodes: Nodes) -> Non
     assert [nodes.running[node].wait(PATIENCE_S) for node in (0, 2, 3)] == [0, 0, 0]
     assert logs(nodes).count("single begins at 0") == 2
     assert "PASSING OVER" not in logs(nodes)
+
+
+def test_a_machine_with_written_files_is_waited_for_and_gets_its_ranks_back(nodes: Nodes) -> None:
+    nodes.program[-1] = "out-{}"
+    nodes.start(0, 1, 2)
+    await_save(nodes)
+    nodes.kill(1)
+    wait_for(lambda: "files that the program wrote" in logs(nodes))
+    (nodes.folder / "out-{}.end").touch()
+    nodes.start(1)
+    assert nodes.wait() == [0, 0, 0]
 
 
 def test_wiped_former_members_do_not_end_a_job_that_cannot_reach_them(nodes: Nodes) -> None:

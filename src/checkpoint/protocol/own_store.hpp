@@ -53,7 +53,7 @@ Task<std::vector<std::string>> find_writers(const Cluster& cluster,
 
 /// Refuses a folder that may lack files of the steps before `newest`, as an old backup does.
 /// See journal/bugs/old-copy-skips-steps.md.
-Task<> require_no_gap(const Cluster& cluster, const StoresFound& seen, SetId newest);
+Task<> require_no_gap(Cluster& cluster, const StoresFound& seen, SetId newest);
 
 /// A machine that was absent when a branch was made has its copies only in the original's store.
 /// This gives them to the stores that were claimed.

@@ -156,3 +156,12 @@ def test_a_launchers_restart_notices_an_emptied_folder(tmp_path: Path, writers: 
     shutil.rmtree(tmp_path / "out")
     said = start(RESTARTED, tmp_path, "ab", 2, "out", writers, code=code, machines=2).stderr
     assert ("SBX_ACCEPT_GAP" if code else "checkpoint of step") in said
+
+
+def test_an_input_that_each_start_stages_anew_is_no_file_of_the_steps(tmp_path: Path) -> None:
+    for number, hosts, code in (1, "abcd", 75), (2, "abcd", 0), (3, "bcd", 0):
+        for host in hosts:
+            (tmp_path / f"disks/{host}/out").mkdir(parents=True, exist_ok=True)
+            (tmp_path / f"disks/{host}/out/model").write_text("an input")
+        start(RESTARTED, tmp_path, hosts, number, "disks/{}/out", "none", code=code,
+              machines=len(hosts))

@@ -52,7 +52,7 @@ The first state takes about 17 bits a value where the codec took 12, and a close
 0.6 set aside 24 bits a value with rounded saves. With lossless ones it was 44 and up to 8 MB, for segments in flight that an uncompressed run has too. Now it is 35 and 39.
 
 The peak was then not in a check, but just after each look. The exact route's arrays stay until the next lossy step, and 0.6's rough step had freed them by chance.
-So the rounded first state now stands for the sum's first term, and the sum begins a stride later. With a `malloc_trim` there, the peak on 3.1 million cells a rank fell from 1.48 times raw's to 1.35, in one run each.
+So the rounded first state now stands for the sum's first term, and the sum begins a stride later. With a `malloc_trim` there, the peak on 3.1 million cells a rank fell from 1.48 times raw's to 1.35, in one run each. With lossless saves it is 1.36.
 
 Parking the first state on the disk would need no memory and no rounding. It was not built: a state for each sum is more than the lab's disks take, and a failed disk must not cost a pass.
 
@@ -90,3 +90,9 @@ A save is about 16 plain steps, where 4 were the aim. It was about 34 of the slo
 
 One trial for both tests would spare a copy, or under one step, and was not built. The tests cannot leave the steps' path, since they need the solver's own arrays.
 One step in 120 was over two medians, and at most one more. So with a save in 400 steps the 99th percentile is a plain step with an addition.
+
+On 128 machines, a later profile of a short run had 5.5 s in its saves, of which 0.3 were the rank's own work. The sum's check took 1.8, the comparison 1.5, and the coding with its first wait 1.6.
+So there a save is its five or six test steps, each of which waits for the slowest machine, and not its passes over memory.
+
+`bench/kspace` on 128^3 and four machines sent 1.85 bytes a cell and step, with an error of 0.49 of its limit. On 192^3 and eight, 0.5 had sent 1.48 and 0.6 2.72. The shapes differ, so that shows no more than a trend.
+Its state is all that it exchanges, and the sum still takes over half of its allowance.

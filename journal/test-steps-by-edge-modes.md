@@ -39,7 +39,21 @@ The floor is one whole step, since only that has the same bits on any boxes.
 | A prototype of the first two rows | 12.0 | 18.9 | 3.3 | 1.0 | 0.8 | 5.4 |
 | Now | 9.6 | 21.1 | 4.0 | 1.0 | 0.7 | 5.9 |
 
-A later shot pays for its rungs. Nothing here was timed on separate machines. What is left of a start is mostly CPU time: about 115 local steps, of which 64 fire one source each, and some 500 reductions at 50 places.
+A later shot pays for its rungs.
+
+**On 128 real machines the target of 60 s is missed.** In one run the first step came at 162 s, where 0.6 had taken 149 on other machines. The checks were 118 s of a profiled start, as they were for 0.6.
+My guess was that whole blocks were most of that. But the four that are left take about 20 s, and the rest is many cheap calls at 0.3 to 1.5 s each, with four ranks on a core.
+
+| Part | s | What might cut it |
+| --- | --- | --- |
+| The signature's bits and marks | 28 | Three of its steps are whole |
+| Following an error, the listener and the proof | 20 | Some 55 lossy steps, whose length is what detects a rise |
+| 64 sources alone, which 0.6 did not fire | 19 | Over half is transforms of zeros in local steps. An operator could skip those, if it still noted its uses |
+| The ladder | 12 | |
+| The energy, the costs and the keys | 12 | |
+| The amplitudes' other tests | 10 | Transforms of zeros again |
+| The local signature | 6 | |
+| Replay and the weights | 5 | |
 
 ## The marks by the star, again
 

@@ -60,12 +60,27 @@ These are the tests' solvers, which take finite differences, so all their error 
 
 | Solver | Restarts | Worst error | Estimate | Worst jump of the energy | Ratio |
 | --- | --- | --- | --- | --- | --- |
-| Elastic: sea, vacuum, pond, PML, two relaxations | 1 | 5.8e-5 | 1.1e-4 | 1.2e-7 | 5.75 |
-| The same on 64 x 64, with weights for the velocities | 30 | 4.7e-5 | 3.4e-4 | 4e-7 | 2.54 |
-| Radio waves in `double`, with a lossless peak | 1 | 3.3e-5 | 1e-4 | 3e-7 | 4.88 |
+| Elastic: sea, vacuum, pond, PML, two relaxations | 1 | 1.2e-5 | 2.8e-5 | 1.6e-7 | 5.35 |
+| The same on 64 x 64, with weights for the velocities | 30 | 4.6e-5 | 3.4e-4 | 6.3e-7 | 2.64 |
+| Radio waves in `double`, with a lossless peak | 1 | 3.3e-5 | 1e-4 | 3.9e-7 | 4.88 |
 | Sound with a split pressure | 1 | 0 | 0 | 0 | 1.18, lossless |
 
-The ledger gives a late one of 30 restarts a twentieth of the first one's error, which is over 4 bits a value.
+The ledger gives a late one of 30 restarts a twentieth of the first one's error, which is over 4 bits a value. Before the ties, the first row had an estimate of 1.1e-4 and a ratio of 5.75. I did not find why its allowance fell.
+
+These are `examples/elastic` on 128 x 80 x 64, with `compress=always validated=1`, one run each. Its lossless result shrinks 1.3 times.
+
+| Run | Step 200 | 400 | 600 | 800 |
+| --- | --- | --- | --- | --- |
+| `sea=6`, with the water's stresses exact | 6.1 | 3.92 | 3.93 | 3.49 |
+| `sea=6`, with ties | 7.3 | 4.31 | 4.24 | **3.76** |
+| `method=fft` | 8.2 | 4.53 | 4.79 | 4.31 |
+| `edge=sponge`, before streams left out the box of pins | 8.3 | 4.30 | 4.50 | 4.08 |
+
+**What limits them is the budget.** The forecast of fading expects the field to fall by 60 dB, so these saves may add only 1.3e-6 to 6e-6 of the field's norm. That is 18 to 20 bits under it, and near round-off. One save of the sponge's run came when the decline was trusted, was allowed 8.8e-5, and shrank 8.3 times.
+The cap on a restart does not count that its error will fade with the field. That is the next gain.
+On 64 x 48 x 48, where the same rule held, the sponge's and the FFT's saves shrank only 3.1 times. That was before the ties, the noise in the pins' steps and the cropped box.
+
+With `sea=6` on 48 x 40 x 48, 30 kills in the first 130 of 640 steps left the traces 1.9e-4 off together, and 7e-4 at worst, with a twin and no second pass. Those saves shrank 9.3 to 3.7 times, and each resume took 30 test steps.
 
 ## Wrong guesses
 

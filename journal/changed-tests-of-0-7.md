@@ -61,3 +61,5 @@ This was a skim. It read the porters' lists of changed assertions, and searched 
 
 `test_only_the_latest_are_kept` takes 19 models in place of 14. Each leaves two certificates for the whole run, and no longer three, so 14 did not fill the 32 places. Its assertion is the same.
 | A field with a weight of 0 said that it was lossless, and now says nothing | Needed. [Only that value is kept exact](rounding-real-models.md) |
+
+`test_a_store_resumes_under_any_laplacian` shows that its run was lossy by a state error over 2e-5, where that was 1e-4. Such a short run [spends a twentieth of its budget](spending-less.md), so its error is 4.5 times lower. Its upper limits are the same.

@@ -88,6 +88,7 @@ Now each machine looks at its own folder in each save, beside the pieces, and th
 | **Refuse if it had a file that is no older than the run's first start there** | Chosen. The time is that of a note in the same folder, so no two clocks meet |
 
 A model that tested this staged its input anew at each start, and was refused at the first loss after a resume. So a note that has no line yet now gets the time of each start.
+It also wrote through a mapping whose pages were dirty before the run opened, which changes no time. A file that any process on the machine has mapped for writing at the start now counts as written. Ranks in containers that cannot see each other's processes would hide it.
 
 The note says "step and machine", and any folder may hold it. So a user can copy a dead machine's folder to its spare. A shared folder costs no new round, nor does a run with no body.
 A machine whose disk fails in the very first save that would have found a file is not named. Its program's own writes have then failed too, or did so soon after.

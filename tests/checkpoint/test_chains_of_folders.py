@@ -165,3 +165,17 @@ def test_an_input_that_each_start_stages_anew_is_no_file_of_the_steps(tmp_path: 
             (tmp_path / f"disks/{host}/out/model").write_text("an input")
         start(RESTARTED, tmp_path, hosts, number, "disks/{}/out", "none", code=code,
               machines=len(hosts))
+
+
+def test_a_file_that_is_written_through_an_earlier_mapping_counts(tmp_path: Path) -> None:
+    program = RESTARTED.replace("    def write(n):\n", """\
+    mapped = np.memmap(f"{folder}/frames", float, "w+", shape=101)
+    mapped[:] = 0
+    import time
+    time.sleep(0.05)  # A disk's clock is coarse.
+    def write(n):
+        mapped[n] = n
+""")
+    start(program, tmp_path, "abcd", 1, "disks/{}/out", "none", code=75, machines=4)
+    said = start(program, tmp_path, "abd", 2, "disks/{}/out", "none", code=64, machines=3).stderr
+    assert "wrote itself on c" in said

@@ -21,8 +21,12 @@ N is the lesser of the steps until the sum is due and four times the longer of t
 | --- | --- | --- |
 | All noise is the star's, in float32, or no exchange has noise | 1 to 4 | |
 | Plain plans, or float64 | 1 | Their test steps send whole blocks. Shaped noise would also not cancel at the joins |
+| A solver that loses energy, or has an array with none | 1 | It may absorb an error within the stride |
 | A filter, or a `step(n)` that may fire a source | 1 | Its steps are not alike |
-| 8 or more | Not taken | At N = 512 it saves about 11 steps of additions, and adds 5 to 16 of tests. A sponge would have longer to hide an error |
+| 8 or more | Not taken | At N = 512 it saves about 11 steps of additions, and adds 5 to 16 of tests. |
+
+At first a sponge got strides too. I had argued that an error which is absorbed does no harm. A model that tested this put six tolerances into a sponge that keeps half in each step, beside a receiver: the run ended with 0 and a trace 1.5 times over its limit.
+So a shot with a sponge now adds in every step, at the new kernel's cost. A solver with a `net_input` counts as losing none if a white error keeps 99.9% of its energy in a step and 99% through the test of the noise. An absorber in under about a thousandth of the cells could pass that.
 
 My first test for "the star's" was a plan with one noise group. An `Fft`'s plain legs have one too, and can shape. The census now says which plans stand in.
 

@@ -51,7 +51,7 @@ class Tank {
         v_[i] = (1 - (i % 32 >= 24 ? damping : 0)) * v_[i] + kSpeed2 * force_[i];
         u_[i] += v_[i];
       }
-      v_[44] += std::exchange(damage, 0);
+      v_[60] += std::exchange(damage, 0);
     };
     solver.energy = [this] {
       laplacian_.apply(u_, force_);
@@ -92,8 +92,19 @@ Options long_budget(const Folder* folder = nullptr) { return lossy_for(5000, fol
 
 TEST(Strides, DamageIsSeenAtEachPlace) {
   for (const std::int64_t step : {200, 201, 202, 203, 259}) {
-    Tank tank(long_budget(), step % 2 == 0 ? 0 : 0.002F);
+    Tank tank(long_budget(), 0);
     tank.solver.after_step = [&, left = 0.6F * tank.one_tolerance()](std::int64_t done) mutable {
+      if (done == step) tank.damage = std::exchange(left, 0);
+    };
+    EXPECT_GT(tank.solve().steps_given_up, 0) << step;
+  }
+}
+
+// A receiver may have heard what a sponge absorbs within a stride.
+TEST(Strides, DamageIsSeenInAStrongSponge) {
+  for (const std::int64_t step : {200, 201, 202, 203}) {
+    Tank tank(long_budget(), 0.9F);
+    tank.solver.after_step = [&, left = 2 * tank.one_tolerance()](std::int64_t done) mutable {
       if (done == step) tank.damage = std::exchange(left, 0);
     };
     EXPECT_GT(tank.solve().steps_given_up, 0) << step;

@@ -47,3 +47,36 @@ The first three rows are from the trial's model.
 ## By itself
 
 `bench.overhead long --grid 64 64 16`, 50,000 steps: the audit took 390 steps. With the cube alone it had not passed at 11,038. The traces' error was 9.3e-5, against a limit of 2e-3.
+At 96 x 96 x 32 it took 1.2 s of a run of 90.
+
+## Is it weaker?
+
+`tests/accuracy/audit_model.py` gives the share of 10,000 pairs of draws whose bound is ever under the true error, as if the limit lay in the worst place. It leaves out the second and third draws.
+
+| Case | 0.6 | Now, with no early end | With it | If a part is left out |
+| --- | --- | --- | --- | --- |
+| Plain, shadow, light medium, rod, sponge, faint tether | None | None | None | |
+| Slow medium | 0.31% | None | None | |
+| Drift | 15.7% | 0.61% | 0.61% | 58% with no low band |
+| Faint drift | 0.70% | None | None | |
+| Tether | None | None | None | 0.23% with no low band |
+| Pocket; at a higher frequency | 0.08%; 0.36% | None | None | 0.14% of the second with no own level |
+| Far pocket | 3.6% | None | None | |
+| Far pocket at a higher frequency | 10.1% | 1.8% | 1.8% | 11.4% with no gate, and 2.0% with no high band |
+
+So the early end added no miss. No case needed the loud place. **The last row is the cube's own weak point:** a light resonant node that the noise reaches late. The bound is under the truth there by 1.9 times at most. No real run has shown it.
+
+`tests/accuracy/long_run_search.py` takes the real library through 1,500 to 8,000 steps, with a receiver that hides its worst node behind an ordinary one. Of 265 runs, 111 had a first pass over the limit, and none ended so. 144 of them ran before the low band skipped the first quarter.
+That is too few to show a rate of one in a thousand. [The short search](one-mode-in-the-audit.md) had no miss in 927 more runs with the early end.
+
+## Not built: one run of noise for the twin and the audit
+
+The elastic example with a C-PML takes 3,631 test steps for 1,200 real ones: 1,200 for the audit, 144 for a coda, 1,692 for the twin, and about 600 for the checks and looks. That has not changed.
+Its audit cannot end early. Its traces bear only 18 times what was heard, with the margin on drift. One run for both would give 2.0 test steps for each real one.
+
+| Option | Why not |
+| --- | --- |
+| The receivers listen to the twin's kick | One kick gives a mode one Gaussian number. That needs a margin of about 10^5 |
+| They listen to the twin, and count only its steady noise of 2% | That is sound, since the kick only adds. But it needs 60 times the audit's room |
+| The twin gets the audit's full drive as well | That raises the floor under which the twin sees no rebound. It cannot be subtracted, since test noise is as loud as shaped noise, and so has more energy than is booked |
+| The twin's level is read as the slope of the audit's energy | The most promising. The slope has the kick's mean, and a growing mode has the same odds in it. But its scatter is `5.6 sqrt(energy / modes)`, so it needs a million modes. I had no time for a hostile search at that size, and so left it out |

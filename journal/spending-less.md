@@ -34,7 +34,16 @@ The share applies before the cap for a fading field, which is lower still. So a 
 
 ## The balance
 
-It now stays on the star for up to a 128th of the run's steps, where it had four samples. A bias still ends that at once.
+With the audit short, the balance was the largest cost of a long run on a small grid, since a step by whole blocks takes 20 plain ones. It had only four samples by the star, for fear of that route's bias.
+But I measured the bias at 0.16 of the limit of 50,000 steps, with a doubt of 0.45, and the test of the mean ends a biased attempt anyway. So it now stays on the star for up to an eighth of the run's steps.
+
+| Steps allowed on the star | Verdict of `long` at 96 x 96 x 32: steps | Seconds | The run's overhead |
+| --- | --- | --- | --- |
+| A 128th, my first guess | 1,384, nearly all by whole blocks | 38.7 | 78% |
+| A 16th | 3,217. It gave up just before it would have passed | 46.9 | 94% |
+| **An eighth** | 2,053 | 12.6 | 43% |
+
+Those are single runs. The steps that it needs fall as the grid grows, since round-off averages out over the nodes.
 
 Its samples used to grow eightfold in each round, with 16 in a round. They now grow by the ratio of their scatter to their limit, which is what one more round needs. The limit for a step, and the test of the mean, are the same.
 My first version could lengthen them only while 128 were left. On 64 x 64 x 16 nodes and 50,000 steps it jumped to 160 steps, needed three times that, gave up, and took a twin of 67,677 steps. It may now lengthen them while 32 are left.

@@ -219,7 +219,7 @@ bool Tiers::balances(const std::function<void()>& load, double most, int least_s
     trial_->exchanger().by_lossy_routes([&] {
       load();
       // In test steps that route's constants always round alike, which no more samples average out.
-      holds = balances_within(run_.steps / 128, most, least_samples);
+      holds = balances_within(run_.steps / 8, most, least_samples);
     });
   }
   if (!holds) load();

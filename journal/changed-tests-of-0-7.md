@@ -42,7 +42,6 @@ This was a skim. It read the porters' lists of changed assertions, and searched 
 | The `absentees` schedule lacks fewer members in its second start | Needed. The rule was narrowed, since the wider one passed over saves |
 | A job that drops its run over a blocked archive gave 0, and now 70 | Needed. A caught error no longer skips the test for 0 |
 | An early end's snapshot was tested from every 5 steps to 4, not from 4 to 5 | **Weaker, and mended.** It hid [a bug](bugs/early-end-kept-an-old-snapshot.md). Both directions are now tested |
-| A single run's `traces.sgy` had a sample at time 0, and now has the rows of `traces.npy` again | Needed, since [that shape is promised](segy-first-sample.md). The test of true times now reads a survey's gather, with the same limits |
 
 
 ## Runs on threads

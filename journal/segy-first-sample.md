@@ -13,9 +13,11 @@
 **0.7 chooses the third, where the delay cannot hold `dt_s`.** A gather is read by its headers, so its times must be true, and a shift of 0.3 ms is 5 degrees at 50 Hz.
 The field is at rest at time 0, so the added sample is exact. A program that pairs samples with rows meets a trace that is one longer, which shows. With whole milliseconds nothing changes.
 
-**A single run went back to the first option.** Its `traces.sgy` is promised as the rows of `traces.npy`, by name and shape, and a program that compares the two broke on the added sample. No file can have both that shape and true times in every reader: the first row is at `dt_s`, and the only field for that time which readers agree on holds whole milliseconds.
-So each file keeps what it is read by. A single run's keeps the rows, and its log and textual header say how the delay was rounded. A survey's gather, and any resampled file, has true times.
-
 A survey skips its finished shots, and would end with gathers of two lengths. So it writes an earlier release's gather again from `traces.npy`, which also serves resampled ones. That replaced the code that patched the headers of 0.5.
 
 **Tests.** `test_segyio_gives_the_times_of_the_samples` and `Folder.AGatherOfAnEarlierReleaseIsWrittenAgain`.
+
+## Tried again, and undone
+
+The added sample breaks a program that expects `traces.sgy` to have the shape of `traces.npy`. So "Let a launcher remember its job's inputs, and keep a single run's SEG-Y rows" gave a single run its rows back, with a rounded delay and a line in the log.
+No file can have both that shape and true times in every reader, since the only delay that readers agree on holds whole milliseconds. But a shape that differs fails loudly, and has an upgrade step, where times that are up to 0.5 ms off are a wrong answer. So that change was undone.

@@ -64,4 +64,4 @@ With no cap, raw steps of `bench/elastic` at 128^3 on four machines took 273 ms 
 
 ## Not known
 
-Turns, the wider window and the cap have not run on separate machines.
+On [128 separate machines](128-machines-with-0-7.md), eight raw steps took 2.3 to 4.5 times what their bytes need, and rose from step to step. The cause is not known.

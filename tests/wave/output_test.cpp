@@ -46,7 +46,6 @@ TEST_F(Folder, AGatherOfAnEarlierReleaseIsWrittenAgain) {
   Settings settings;
   settings.steps = 3;
   settings.problem.receivers.resize(2);
-  settings.problem.shot = 1;
   const auto gather = [&](double dt_s) {
     settings.problem.dt_s = dt_s;
     SegyTraces traces(out_ / "gather", settings.problem, 3);

@@ -67,24 +67,14 @@ def test_a_trace_does_not_depend_on_the_other_receivers(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("dt_ms", [1, 2, 1.3, 0.25, 1.23456])
 def test_segyio_gives_the_times_of_the_samples(tmp_path: Path, dt_ms: float) -> None:
-    run = write_survey(tmp_path, ONE_SHOT, ON_NODES + "100,150,90\n", dt_s=dt_ms / 1000,
-                       spacing_m=[25.0] * 3, steps=round(150 / dt_ms))
-    out = solve(run, tmp_path / "out", [1]) / "shot_0001"
+    run = write_run(tmp_path, small_shot(dt_s=dt_ms / 1000, spacing_m=[25.0] * 3,
+                                         steps=round(150 / dt_ms)))
+    out = solve(run, tmp_path / "out", [1])
     trace = np.load(out / "traces.npy")[:, 2]
-    with segyio.open(out / "traces.sgy", ignore_geometry=True) as file:
+    with segyio.open(out / "traces.sgy") as file:
         assert len(file.samples) >= len(trace) and file.text[0].startswith(b"C 1 Synthetic")
         truth = np.interp(file.samples, dt_ms * np.arange(1, len(trace) + 1), trace)
         assert relative_error(file.trace[2], truth) < (2e-3 if dt_ms == 1.23456 else 1e-6)
-
-
-@pytest.mark.parametrize("dt_ms", [2, 1.3])
-def test_a_single_runs_samples_are_its_rows(tmp_path: Path, dt_ms: float) -> None:
-    run = write_run(tmp_path, small_shot(dt_s=dt_ms / 1000, spacing_m=[25.0] * 3, steps=60))
-    out = solve(run, tmp_path / "out", [1])
-    with segyio.open(out / "traces.sgy") as file:
-        assert np.array_equal(file.trace.raw[:].T, np.load(out / "traces.npy"))
-        assert np.allclose(file.samples, round(dt_ms) + dt_ms * np.arange(60))
-        assert (b"a delay of 1 ms for 1.3" in file.text[0]) == (dt_ms == 1.3)
 
 
 def test_other_positions_are_another_problem_even_on_nodes(tmp_path: Path) -> None:

@@ -356,7 +356,8 @@ def test_segyio_reads_the_traces_and_their_geometry(tmp_path: Path) -> None:
     out = solve(write_run(tmp_path, keys), tmp_path / "out", [3])
     field = segyio.TraceField
     with segyio.open(out / "traces.sgy") as file:
-        assert np.array_equal(file.trace.raw[:].T, np.load(out / "traces.npy"))
+        assert np.array_equal(file.trace.raw[:].T[1:], np.load(out / "traces.npy"))
+        assert not file.trace.raw[:][:, 0].any() and file.samples[0] == 0
         assert segyio.dt(file) == 1500
         for header, (x, y, z) in zip(file.header, keys["receivers_m"], strict=True):
             divisor = -header[field.SourceGroupScalar]

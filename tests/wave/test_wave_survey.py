@@ -98,7 +98,7 @@ def test_receivers_near_a_source_and_in_line_give_the_analytic_traces(
     errors = [relative_error(*pair) for pair in zip(traces.T, truth.T)]
     assert max(errors) < 4e-3, np.round(errors, 4)
     with segyio.open(out / "traces.sgy", ignore_geometry=True) as file:
-        assert np.array_equal(file.trace.raw[:].T, traces)
+        assert np.array_equal(file.trace.raw[:].T[1:], traces)
 
 
 @pytest.mark.parametrize("free_surface", [False, True])

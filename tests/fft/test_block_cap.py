@@ -29,8 +29,11 @@ def exchanges(folder: Path, monkeypatch: pytest.MonkeyPatch, **keys: object) -> 
                             receivers_m=[[0.0, 0.0, 0.0]], boundary={"kind": "periodic"}, **keys)
     solver.solve(solver.write_run(folder, run), folder / "out", [1, 1])
     ends: dict[str, dict[tuple[int, ...], Line]] = {"sent": {}, "delivered": {}}
-    for line in lines_in(folder):
+    lines = lines_in(folder)
+    unused = {(line["plan"], line["sequence"]) for line in lines if line["event"] == "withdrawn"}
+    for line in lines:
         if (line["event"] in ends and line["sequence"] in REAL_EXCHANGES
+                and (line["plan"], line["sequence"]) not in unused
                 and line["extent"][0] == run["grid"][0] // 2):
             key = tuple(line[name] for name in ("plan", "sequence", "sender", "chunk"))
             ends[line["event"]][key] = line

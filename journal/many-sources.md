@@ -25,6 +25,11 @@ Up to 64 sources keep the list. The product rounds otherwise, and the list is a 
 
 **Cost.** On one core of a busy host, that box's median step took 133, 148 and 147 ms while the sources fired. Beside each run, 0.6 took 124, 135 and 140. Peak memory rose by 0.1%. Once all wavelets are 0, the lines cost nothing.
 
+That box's sources lie in rows, and we had drawn the wrong conclusion from it. `lab_pencils` has 512 scattered ones, and a Ricker wavelet is 0 in `double` only nine periods after its peak.
+So its late window, with wavelets of 1e-60, spent 20 ms of a 79 ms step on forces that round to 0. The lines are now skipped once no force can be a `float`'s least value, and their sums stay in registers.
+With those sources on 192 x 192 x 128, the update took 17.3 ns a cell while they fired and 16.4 at step 400. It now takes 10.6 and 0.34, and the state has the same bits. That was one run each, on a busy core.
+A cut relative to the wavelet's peak would end sooner, also in `double`. It lost because a step must stay linear in its amplitudes.
+
 **Old stores.** A run of over 64 sources has a new fingerprint. One that an earlier release began goes on without the forces, and says so, since adding them in mid-shot would leave short waves behind.
 It [never takes step 0 again](bugs/an-old-definition-from-step-0.md). A survey's finished shots stay finished.
 

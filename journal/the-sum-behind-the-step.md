@@ -32,3 +32,32 @@ A use with no forecast now takes all its cosines before the sum, in place of the
 
 - The first version took back only the star's own plans. But bricks become pencils by a plan of their own, inside the pass along z, and its second start would have counted as a new use. `Exchanger::attempt` now takes back whatever was started.
 - With the comparison taken out, the test's field that falls by 1,024 gave 115 times the error of the step before.
+
+## Results
+
+All are by `"fft"` under `compress = "always"`, with a machine for each rank. The host was busy.
+
+| `lab_pencils` cut to 384 x 192 x 256, on 4 x 2 ranks at 25 MB/s; one run each | Before | After |
+| --- | --- | --- |
+| Median wait for sums, ms | 13.1 | Under 0.01 |
+| Median of other waits | 1.0 | 3.8 |
+| kB a rank and step | 490 | 490 |
+| Error over its limit | 0.62 | 0.62 |
+
+Part of the wait has only moved, since unequal ranks still wait for their rows. Three runs of 0.6 on 2 x 2 are in [the step against its floors](the-step-against-its-floors.md). **The gain on many machines was not measured.**
+
+| On 2 x 2 ranks | Capped uses with a forecast | Taken again | State's error |
+| --- | --- | --- | --- |
+| A shot with a sponge, 128 x 96 x 64, 3,000 steps | 98% of the first 2,000 | 0 | 6.2e-7 |
+| Four shots in a closed box, 96 x 96 x 64, 3,000 steps | 98% of the first 2,000 | 0 | 1.6e-4 |
+| One shot in a closed box whose speed varies by 0.5%, 48 x 48 x 32, a real 50,000 steps | 30% | 0 | 7.3e-4 |
+
+The last box is so small that its rms swings by over 1% a step.
+
+No real run took a use again, so a scratch build made every 37th forecast 100 times too high. Three runs of 700 steps each withdrew 14 uses: on four machines, on two machines of two ranks, and by `Derivatives` with two threads asked for.
+Withdrawn blocks had bounds up to 3.3e-3 of the rms, and those that were used at most 1.92e-4. The errors were 5.7e-4 to 6.0e-4, and no run went exact.
+
+## Not built
+
+- A forecast for a swinging field, from its last few values as a sum of sines. Such fields are mostly in small boxes, where a sum is cheap.
+- At round-off, an input whose first leg never gets noise has no forecast, so its operator waits for the sum.

@@ -38,6 +38,17 @@ def test_a_silent_65th_source_changes_nothing(tmp_path: Path, setting: str) -> N
                        atol=0)
 
 
+def test_faint_sources_keep_their_forces_in_float32(tmp_path: Path) -> None:
+    states = []
+    for scale in 1.0, 2.0**-70:
+        keys = shot(65, precision="float32")
+        for source in keys["sources"]:
+            source["amplitude"] *= scale
+        out = solve(write_run(tmp_path, keys), tmp_path / str(len(states)), [1])
+        states.append(np.load(out / "state_60.npy").astype(float) / scale)
+    assert relative_error(*states) < 1e-5
+
+
 def test_many_sources_give_the_same_bits_on_any_boxes(tmp_path: Path) -> None:
     run = write_run(tmp_path, shot(100, precision="float32"))
     alone = solve(run, tmp_path / "alone", [1])

@@ -47,7 +47,7 @@ Median plain steps at 25 MB/s, in turns with 0.6 on four cores. They include the
 **The target for k-space is missed.** At that size it sends 4.3 bits a value and waits 16 ms for the link, so less work gains little. At 192^3 it sent 1.47 bits with no cap, but 0.6's checks did not fit our timing slots.
 Its largest stage is the own share, since odd slopes need 13 transforms back for 8 forward. The raw peer and 0.5 were not timed here.
 
-The 35 ms are 14.8 ns a cell: 19.5 ms of transforms and update, 6.6 of codec, 3 of transport and 4 between steps.
+The 35 ms are 14.8 ns a cell: 20 ms of transforms and update, 6.6 of codec, 3 of transport and 4 between steps.
 
 ## The waits
 

@@ -4,8 +4,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from tests.wave.solver import (Keys, energies, exact_outputs, relative_error, small_shot, solve,
-                               summary, write_run)
+from tests.wave.solver import (Array, Keys, energies, exact_outputs, relative_error, small_shot,
+                               solve, summary, write_run)
 
 SETTINGS: dict[str, Keys] = {
     "periodic": {"boundary": {"kind": "periodic"}},
@@ -39,7 +39,7 @@ def test_a_silent_65th_source_changes_nothing(tmp_path: Path, setting: str) -> N
 
 
 def test_faint_sources_keep_their_forces_in_float32(tmp_path: Path) -> None:
-    states = []
+    states: list[Array] = []
     for scale in 1.0, 2.0**-70:
         keys = shot(65, precision="float32")
         for source in keys["sources"]:

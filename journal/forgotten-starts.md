@@ -59,3 +59,5 @@ If the killed job could not write to its archive at all, nothing is left that kn
 
 A start is refused if it lacks a machine on whose own disk the program has written. A model that tested this found that a pause of 6 s so ended a job, though the machine was back at once.
 Under `sbx node` the ranks now wait for it as for a holder, for the whole `--wait`. That is what makes an idle member ask for its ranks.
+That also covers a machine that was drained after two kills of rank 0. Two crashes are another case: the launcher moves rank 0 to a second live machine, whose folder lacks its files, and the job ended with 64 though nothing was absent.
+Now the ranks wait there too, and the member that has lent the first seat asks for it back. The move then shows nothing about the crashes, and costs one restart.

@@ -1,5 +1,6 @@
 """What a lost place or a wiped disk hides from the nodes must cost no save, and end no job."""
 import contextlib
+import os
 import shutil
 import signal
 from collections.abc import Iterator
@@ -17,6 +18,7 @@ PROGRAM = """if True:
     import os, pathlib, sys, time, numpy as np, sbx
     from mpi4py import MPI
     comm, root = MPI.COMM_WORLD, pathlib.Path(sys.argv[1])
+    (root / f"pid{comm.rank}").write_text(str(os.getpid()))
     for name in sys.argv[2:]:
         folder = root / name.format(os.environ["SBX_MACHINE"])
         folder.mkdir(exist_ok=True)
@@ -96,6 +98,19 @@ def test_a_machine_with_written_files_is_waited_for_and_gets_its_ranks_back(node
     wait_for(lambda: "files that the program wrote" in logs(nodes))
     (nodes.folder / "out-{}.end").touch()
     nodes.start(1)
+    assert nodes.wait() == [0, 0, 0]
+
+
+@pytest.mark.parametrize("death", [signal.SIGKILL, signal.SIGSEGV], ids=["drained", "moved"])
+def test_rank_0_returns_to_its_files_after_two_deaths(nodes: Nodes, death: int) -> None:
+    nodes.program[-1] = "out-{}"
+    nodes.start(0, 1, 2)
+    for _ in range(2):
+        await_save(nodes)
+        os.kill(int((nodes.folder / "pid0").read_text()), death)
+        starts = logs(nodes).count("begins at")
+        wait_for(lambda: logs(nodes).count("begins at") >= starts + 2 or "GAP" in logs(nodes))
+    (nodes.folder / "out-{}.end").touch()
     assert nodes.wait() == [0, 0, 0]
 
 

@@ -129,6 +129,10 @@ Task<> Cluster::await_absent(double wait_s, const char* wanted) const {
                                "that may hold {}, such as {}",
                                wait_s, absent_.size(), wanted, *absent_.begin()));
   co_await note;
+  co_await await_reseating(wait_s);
+}
+
+Task<> Cluster::await_reseating(double wait_s) const {
   for (const double end_s = world_->now_s() + wait_s; world_->now_s() < end_s;) {
     if (on_wait_) on_wait_();
     world_->missing_machines();

@@ -97,6 +97,13 @@ Seating::Seating(const Settings& settings, const View& view) : Seating(settings,
   }
 }
 
+bool has_lent_first_seat(const Settings& settings, const View& view, MemberId member) {
+  if (view.moved.size() == 0) return false;
+  const View unmoved{.active = view.active, .stand_ins = view.stand_ins};
+  return Seating(settings, unmoved).member(0) == member &&
+         Seating(settings, view).member(0) != member;
+}
+
 std::vector<StandIn> stand_ins_after(const Settings& settings, View last, const MemberSet& active) {
   const int seats = settings.machines();
   if (last.active.size() != seats || active.size() != seats) return {};

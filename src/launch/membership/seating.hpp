@@ -28,6 +28,9 @@ class Seating {
   std::vector<int> seat_of_rank_;
 };
 
+/// Whether `member` would run rank 0 but for the view's changes of seats.
+bool has_lent_first_seat(const Settings& settings, const View& view, MemberId member);
+
 /// For the view after `last`. While all seats are taken, no member that stays changes its seat,
 /// whose box may have been cut for its speed.
 std::vector<StandIn> stand_ins_after(const Settings& settings, View last, const MemberSet& active);

@@ -155,6 +155,11 @@ void Membership::check_ranks() {
   if (!ranks_up_) return stand_by();
   if (known_.view.moved.contains(self_) && now_ - in_round_.grew > settings_.probation())
     known_.activity.recovered.insert(self_);
+  if (activity.misses_holders() && has_lent_first_seat(settings_, known_.view, self_)) {
+    return report({.trouble = Trouble::missing_holders,
+                   .cause = settings_.members[self_] + " may hold files that rank 0 needs",
+                   .where = self_});
+  }
   if (std::exchange(seen_.progress, activity.progress) != activity.progress) {
     stall_timer_.progress(now_);
   }

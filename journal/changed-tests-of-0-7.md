@@ -62,3 +62,5 @@ This was a skim. It read the porters' lists of changed assertions, and searched 
 | A field with a weight of 0 said that it was lossless, and now says nothing | Needed. [Only that value is kept exact](rounding-real-models.md) |
 
 `test_a_store_resumes_under_any_laplacian` shows that its run was lossy by a state error over 2e-5, where that was 1e-4. Such a short run [spends a twentieth of its budget](spending-less.md), so its error is 4.5 times lower. Its upper limits are the same.
+
+`test_block_cap.py` and the history checker now pass over an exchange that the record calls `withdrawn`. Such a use was coded by a forecast that proved too high, and is taken again, so no step reads it.

@@ -94,3 +94,5 @@ With `sea=6` on 48 x 40 x 48, 30 kills in the first 130 of 640 steps left the tr
 - With no `SBX_STORE`, the example's inversion frees a trial's stores by removing its folder. No call frees a finished run in `SBX_STORE` while its job goes on.
 - A slow relaxation whose error shows as a steady rise makes all the fields lossless, though its cost has allowed for that.
 - `compress = round_off` takes no test steps, so it rounds none of these fields.
+- A receiver may read an error that has almost no energy and never leaves, as in one part of a split pressure or on a weak spring. The audit then fails, and one restart costs a second pass: 2,148 steps for 835 with lossless saves. The answer is right (`rounded_field_fails_the_audit`).
+  A few more bits would not do, since the second passes were aimed 1,000 times lower or more. To keep all fields lossless wherever the followed error stands still at a receiver was not built: a velocity in a sea does that too, and two receivers are too few to tell it reliably. A save should go by the traces' own sizes.

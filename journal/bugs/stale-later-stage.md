@@ -23,3 +23,8 @@ Up to the moment when B returns its stored result, both make the same calls on t
 | Start B over | Right for both, but a survey that skips finished shots would get zeros, and a pool might repeat shots at every start |
 
 So threads get no exception now, and the special case is deleted. Q says `independent()`, as it must on one thread if it deals its shots in another order. `tests/run/test_runs_on_threads.py` has P and Q.
+
+### In the launcher's own restart
+
+A model that tested this found that an unchanged pool was refused, or repeated a finished shot, after a kill under `sbx run`. Such a restart vouches for the earlier runs, but not those of a run that had finished with no other begun after it: a loop that skips finished work may give its folder to the next. A pool's last shots are all like that.
+That loop shows as one run missing and another in its place. So on a worker thread, the launcher's restart now spares runs that are only missing or only added, and still refuses both together. A pool of three or more threads can do both by chance, and then needs `independent()`.

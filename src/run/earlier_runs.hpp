@@ -77,7 +77,7 @@ class EarlierRuns {
                  std::uint64_t leader);
   [[nodiscard]] std::optional<Change> first_change(const Spared& spared) const;
   /// The folder of a late one that has changed.
-  [[nodiscard]] std::optional<std::string> late_change(bool has_steps_left) const;
+  [[nodiscard]] std::optional<std::string> late_change(const Spared& spared) const;
   /// Whether one that the steps were seen to read has lost frames since.
   [[nodiscard]] bool has_lost_input() const;
   /// The steps go with this start's from here on, and with those that it has skipped.

@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
+from tests.support.mpirun import BUILD, PYTHON, mpirun, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 SHOTS = """if True:
@@ -13,9 +13,10 @@ SHOTS = """if True:
     comm, (out, *words) = MPI.COMM_WORLD, sys.argv[1:]
     rows = 6 // comm.size
 
-    def solve(name, strength, stack, u=None, before_steps=None, body=None):
+    def solve(name, strength, stack, u=None, before_steps=None, body=None, comm=comm):
         u = np.zeros((rows, 1, 4)) if u is None else u
-        run = sbx.Run(comm, steps=10, progress=False, checkpoint_folder=f"{out}/{name}")
+        run = sbx.Run(comm, steps=10, progress=False, checkpoint_folder=f"{out}/{name}",
+                      checkpoint_copies=min(comm.size, 2))
         run.protect_field("u", u, (6, 1, 4), ((comm.rank * rows, 0, 0), u.shape))
         run.protect_bytes("stack", stack.tobytes,
                           lambda saved: np.copyto(stack, np.frombuffer(saved)), per_rank="share")
@@ -111,3 +112,47 @@ def test_a_stage_on_a_worker_thread_is_refused_if_a_shot_is_left_out(tmp_path: P
 def test_a_stage_on_a_worker_thread_starts_over_if_a_shot_is_added(tmp_path: Path) -> None:
     assert start(STAGE, tmp_path, "1") == "100"
     assert start(STAGE, tmp_path, "1", "10") == "1100"
+
+
+# Takes the order of two starts, as in a+b+a-b-, where + opens a shot and - ends it. Each shot has a
+# thread of its own. The first start is killed after its last.
+POOL = """
+    import os, threading
+    is_first = not os.path.exists(f"{out}/killed")
+    order, shots = words[0 if is_first else 1], {}
+    for name, event in zip(order[::2], order[1::2]):
+        if event == "-":
+            shots[name][0].set()
+            shots[name][1].result()
+            continue
+        def work(name, opened, may_end):
+            def pause(n):
+                opened.set()
+                may_end.wait()
+            with sbx.exit_on_error():
+                solve(name, ord(name), np.zeros(1), comm=comm.Dup(), body=pause,
+                      before_steps=lambda n: (print(name, n), n > 0 and pause(n)))
+        opened, may_end = threading.Event(), threading.Event()
+        shots[name] = may_end, ThreadPoolExecutor(1).submit(work, name, opened, may_end)
+        opened.wait()
+    if is_first:
+        open(f"{out}/killed", "w").close()
+        sys.stdout.flush()
+        os.kill(os.getpid(), 9)"""
+
+
+def restart_pool(folder: Path, first: str, second: str, code: int = 0) -> list[str]:
+    launcher = [BUILD / "bin/sbx", "run", "--machines", "1", "--ranks", "1", "--store", folder]
+    told = run([*launcher, "--", PYTHON, "-c", SHOTS + POOL, folder, first, second], code)
+    return (told.stderr if code else told.stdout).splitlines()
+
+
+@pytest.mark.parametrize("first, second", [("a+a-b+b-", "b+b-a+a-"), ("a+b+a-b-", "a+a-b+b-"),
+                                           ("a+b+a-b-", "a+b+a-b-")])
+def test_a_launchers_restart_lets_a_pool_reopen_in_any_order(tmp_path: Path, first: str,
+                                                             second: str) -> None:
+    assert sorted(restart_pool(tmp_path, first, second)) == ["a 0", "a 10", "b 0", "b 10"]
+
+
+def test_a_launchers_restart_still_sees_a_shot_in_the_place_of_another(tmp_path: Path) -> None:
+    assert "run.independent()" in "".join(restart_pool(tmp_path, "a+a-b+b-", "c+c-b+b-", 64))

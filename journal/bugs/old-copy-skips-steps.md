@@ -89,8 +89,10 @@ Now each machine looks at its own folder in each save, beside the pieces, and th
 
 A model that tested this staged its input anew at each start, and was refused at the first loss after a resume. So a note that has no line yet now gets the time of each start.
 It also wrote through a mapping whose pages were dirty before the run opened, which changes no time. A file that any process on the machine has mapped for writing at the start now counts as written. Ranks in containers that cannot see each other's processes would hide it.
+That refused a job which only read its input by `np.memmap`, whose default mode allows writes. So on ext4 and XFS the start syncs such a file, after which a write faults and sets the time. Elsewhere it still counts as written: tmpfs never cleans a page, and I could test no other.
 
 The note says "step and machine", and any folder may hold it. So a user can copy a dead machine's folder to its spare. A shared folder costs no new round, nor does a run with no body.
+At first the spare's later saves named no writer, since the copied files were older than its start. Its loss then gave 0 again, and so did that of a machine on which the run had begun alone. Now the start that finds a writer's note makes that folder's machine a writer. Marking every folder that has a copy was simpler, but would end a job at any loss once a script had staged the folder everywhere.
 A machine whose disk fails in the very first save that would have found a file is not named. Its program's own writes have then failed too, or did so soon after.
 
 **Tests.** `tests/checkpoint/test_chains_of_folders.py`.

@@ -20,8 +20,9 @@ std::string stale_output_file(const Store& out);
 /// Makes a copy count as the folder where the list was made.
 void adopt_output_files(const Store& out, std::uint64_t nonce);
 
-/// Where each machine has its own folder: files that are there by now are not the steps'.
-void watch_for_writes(const Store& out, const std::string& machine);
+/// Where each machine has its own folder: files that are there by now are not the steps', unless it
+/// `is_heir` to those of an earlier start.
+void watch_for_writes(const Store& out, const std::string& machine, bool is_heir);
 /// Whether the folder has a file that was written since then. If so, it notes the save's `step`.
 bool note_writes(const Store& out, const std::string& machine, std::int64_t step);
 /// The machines that have noted that step in this folder, or in one that it is a copy of.

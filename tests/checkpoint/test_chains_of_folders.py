@@ -179,3 +179,36 @@ def test_a_file_that_is_written_through_an_earlier_mapping_counts(tmp_path: Path
     start(program, tmp_path, "abcd", 1, "disks/{}/out", "none", code=75, machines=4)
     said = start(program, tmp_path, "abd", 2, "disks/{}/out", "none", code=64, machines=3).stderr
     assert "wrote itself on c" in said
+
+
+def test_an_input_that_is_mapped_for_writing_but_only_read_does_not(tmp_path: Path) -> None:
+    if run(["stat", "-f", "-c", "%T", tmp_path]).stdout.strip() not in ("ext2/ext3", "xfs"):
+        pytest.skip("this file system may not time a write through a mapping")
+    program = RESTARTED.replace("    def write(n):\n", """\
+    Path(folder, "model").write_bytes(bytes(8192))
+    mapped = np.memmap(f"{folder}/model", float)
+    import time
+    time.sleep(0.05)  # A disk's clock is coarse.
+    def write(n):
+        assert not mapped.any()
+""")
+    start(program, tmp_path, "abcd", 1, "disks/{}/out", "none", code=75, machines=4)
+    start(program, tmp_path, "abd", 2, "disks/{}/out", "none", machines=3)
+
+
+@pytest.mark.parametrize("first, writer, second, heir, third", [
+    ("abcd", "0", "ebcd", "e", "bcd"), ("abcd", "2", "abed", "e", "abd"),
+    ("a", "0", "abcd", "a", "bcd")], ids=["rank 0's copied", "another's copied", "one machine"])
+def test_written_files_stay_needed_in_the_folder_that_has_them_now(
+        tmp_path: Path, first: str, writer: str, second: str, heir: str, third: str) -> None:
+    program = RESTARTED.replace("n == 10", "n == 30 * int(words[1]) - 20").replace(
+        'compress="lossless"', 'compress="lossless", checkpoint_copies=min(comm.size, 2)')
+
+    def restart(hosts: str, number: int, writers: str, code: int) -> str:
+        return start(program, tmp_path, hosts, number, "disks/{}/out", writers, code=code,
+                     machines=len(hosts)).stderr
+    restart(first, 1, writer, 75)
+    if heir not in first:
+        run(["cp", "-a", tmp_path / "disks" / first[int(writer)], tmp_path / "disks" / heir])
+    saved = saved_step(restart(second, 2, "none", 75))
+    assert f"wrote itself on {heir} up to step {saved}" in restart(third, 3, "none", 64)

@@ -142,7 +142,7 @@ POOL = """
 
 
 def restart_pool(folder: Path, first: str, second: str, code: int = 0) -> list[str]:
-    launcher = [BUILD / "bin/sbx", "run", "--machines", "1", "--ranks", "1", "--store", folder]
+    launcher = [str(BUILD / "bin/sbx"), *"run --machines 1 --ranks 1 --store".split(), str(folder)]
     told = run([*launcher, "--", PYTHON, "-c", SHOTS + POOL, folder, first, second], code)
     return (told.stderr if code else told.stdout).splitlines()
 

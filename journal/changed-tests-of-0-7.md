@@ -64,3 +64,18 @@ This was a skim. It read the porters' lists of changed assertions, and searched 
 `test_a_store_resumes_under_any_laplacian` shows that its run was lossy by a state error over 2e-5, where that was 1e-4. Such a short run [spends a twentieth of its budget](spending-less.md), so its error is 4.5 times lower. Its upper limits are the same.
 
 `test_block_cap.py` and the history checker now pass over an exchange that the record calls `withdrawn`. Such a use was coded by a forecast that proved too high, and is taken again, so no step reads it.
+
+`test_a_doctored_history_is_caught` scales a state by 1.0011, where that was 1.001. The old factor lay exactly on the limit, and passed it only by the run's own error, which [is now smaller](spending-less.md). With that error the old state was further off than the new one is.
+
+## A second reader's verdicts
+
+A model that wrote none of these changes read them, up to the cheaper sum and the new audit.
+
+| Test | Verdict |
+| --- | --- |
+| The pacer's | **Weaker.** Its floor fell from 0.5 to 0.1, though its ceiling is stricter. No unit test now guards the speed with a late peer |
+| The two of threads | **Weaker.** They expect a refusal, which also struck a sound pool |
+| `Strides.DamageIsSeenAtEachPlace`, which is new | Its damped cases at 0.6 tolerances went with the strides in sponges. The new case of a sponge has 2 |
+| The floor on a state's error | Looser, but justified |
+| The message for a weight of 0 | Needed, but it now asserts only an absence |
+| The others | As strict, or stricter |

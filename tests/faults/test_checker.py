@@ -140,7 +140,7 @@ DOCTORS: dict[str, Doctor] = {
     "has 1 good copies": in_last_checkpoint(
         "-rank0.piece", lambda path: path.write_bytes(path.read_bytes()[::-1]), spared=1),
     "has 2 manifests": in_last_checkpoint(".manifest", Path.unlink, spared=2),
-    "state error 1": in_result("state_800.npy", lambda state: state * 1.001),
+    "state error 1": in_result("state_800.npy", lambda state: state * 1.0011),
     "traces error": in_result("traces.npy", lambda traces: np.roll(traces, 1, axis=0)),
     "lacks state_160.npy": lambda run: (run / "disks/outs/shared/state_160.npy").unlink(),
 }

@@ -43,7 +43,6 @@ This was a skim. It read the porters' lists of changed assertions, and searched 
 | A job that drops its run over a blocked archive gave 0, and now 70 | Needed. A caught error no longer skips the test for 0 |
 | An early end's snapshot was tested from every 5 steps to 4, not from 4 to 5 | **Weaker, and mended.** It hid [a bug](bugs/early-end-kept-an-old-snapshot.md). Both directions are now tested |
 
-
 ## Runs on threads
 
 `test_threads_side_by_side_each_hand_on_their_own` resumed its shots in another order with no declaration. That start cannot be told from [a stage whose shot was dropped](bugs/stale-later-stage.md#on-a-worker-thread). The test now expects the refusal, and then the same total under `SBX_INDEPENDENT_RUNS=1`. A resume in the same order on other ranks was added.
@@ -79,3 +78,5 @@ A model that wrote none of these changes read them, up to the cheaper sum and th
 | The floor on a state's error | Looser, but justified |
 | The message for a weight of 0 | Needed, but it now asserts only an absence |
 | The others | As strict, or stricter |
+
+The campaign's `two_passes` scenarios now run at a tolerance of 1e-4, and are held to that. At the default they spent a twentieth of their budget, passed their audit, and reached no second pass. They are in float64, so noise and limit keep the ratio that they had. A deeper receiver and a shorter run were tried too, and each took a third pass after a restart on other boxes.

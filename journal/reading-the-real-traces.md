@@ -69,6 +69,14 @@ So the early end added no miss. No case needed the loud place. **The last row is
 `tests/accuracy/long_run_search.py` takes the real library through 1,500 to 8,000 steps, with a receiver that hides its worst node behind an ordinary one. Of 265 runs, 111 had a first pass over the limit, and none ended so. 144 of them ran before the low band skipped the first quarter.
 That is too few to show a rate of one in a thousand. [The short search](one-mode-in-the-audit.md) had no miss in 927 more runs with the early end.
 
+## The cube was no bound
+
+A tester's receiver heard a closed box through three weakly coupled resonators. Each link adds 2 to the power of the age, so the audit ended at its first readings, with the trace up to 17 times over its limit. Before this work it was 36 times.
+Each array's largest value now grows by the power that the array has shown since half the age, plus 1, if that is over 3. A box shows 1 and a rod 2, so they pay nothing. The tester's three cases now take a second pass, and end at 0.22 to 0.36 of their limit.
+
+I did not go by a receiver's own growth. Before the noise arrives that is as steep as can be, so no audit with a far receiver would end early.
+What remains is such a chain at a few light nodes, inside an array whose other nodes are louder at first.
+
 ## Not built: one run of noise for the twin and the audit
 
 The elastic example with a C-PML takes 3,631 test steps for 1,200 real ones: 1,200 for the audit, 144 for a coda, 1,692 for the twin, and about 600 for the checks and looks. That has not changed.

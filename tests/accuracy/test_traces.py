@@ -104,3 +104,7 @@ def test_no_exchange_sets_the_mean_drifting() -> None:
 @pytest.mark.parametrize("seed", [1180, 2308, 4657])
 def test_a_drift_that_the_first_draw_of_the_audit_all_but_misses(seed: int) -> None:
     mpirun([PYTHON, ROOT / "tests/accuracy/one_mode_search.py", str(seed), "1"], (1, 1))
+
+
+def test_noise_that_grows_faster_than_a_drift() -> None:
+    assert float(mpirun([PYTHON, ROOT / "tests/accuracy/resonators_client.py"], (1, 1)).stdout) < 1

@@ -167,7 +167,7 @@ def _check_results(trial: Trial, last: Event) -> None:
     finished = [out for out in trial.site.outs() if (out / "summary.json").exists()]
     for out in finished:
         check_outputs(out, problem.reference, problem.medium, verdict,
-                      0 if trial.compress == "lossless" else TOLERANCE)
+                      0 if trial.compress == "lossless" else trial.problem.tolerance)
         summary = json.loads((out / "summary.json").read_text())
         verdict.require(summary["steps_given_up"] == trial.steps_given_up, "results",
                         f"the summary says that {summary['steps_given_up']} steps were given up")

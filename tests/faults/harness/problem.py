@@ -21,7 +21,9 @@ LARGE_GRID = (112, 80, 88)
 TOLERANCE = 1e-3
 # Two passes of the shadow count up to STEPS. Two snapshots between saves mean that none is skipped.
 TURN = STEPS // 2
-SHADOW_KEYS = {"budget_steps": TURN, "snapshot_every_steps": 40, "checkpoint_every_steps": 100}
+# At this tolerance even so short a run spends its whole budget, which the shadow cannot bear.
+SHADOW_KEYS = {"budget_steps": TURN, "snapshot_every_steps": 40, "checkpoint_every_steps": 100,
+               "tolerance": 1e-4}
 SERIES_BOUND = 1e-3
 FRAMES = "frames"  # in the reference: the true states of a series
 HARD = {
@@ -86,6 +88,10 @@ class Problem:
                        check=True, capture_output=True)
         shutil.rmtree(folder / "store")
         return problem
+
+    @property
+    def tolerance(self) -> float:
+        return float(str(self.keys.get("tolerance", TOLERANCE)))
 
     def command(self, out: Path, keys: dict[str, object]) -> list[str]:
         keys = {**self.keys, "laplacian": self.laplacian, **keys}

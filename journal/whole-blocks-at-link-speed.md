@@ -65,3 +65,15 @@ With no cap, raw steps of `bench/elastic` at 128^3 on four machines took 273 ms 
 ## Not known
 
 On [128 separate machines](128-machines-with-0-7.md), eight raw steps took 2.3 to 4.5 times what their bytes need, and rose from step to step. The cause is not known.
+
+## It cost raw about a tenth on 16 machines
+
+`lab_pencils` by `compress = "off"`, on 16 machines at 25 MB/s, needs 1.7 s a step for its bytes. On a quiet host it took 2.56, 2.67 and 2.56 s, in turns with 0.6's 2.43, 2.24 and 1.85.
+These are single runs of the same job, as the mean of eight steps after the first, with all four at once on one host.
+
+| Time's clock, over the timed speed | A window of two parcels | Of four |
+| --- | --- | --- |
+| 0.15, as built | 3.35 | 2.16. Alone, over six steps, 2.56 |
+| 0.6, as it was | 2.21 | **2.01** |
+
+So the slow clock costs where the timing is right and peers are few, though it won on 48 and 64 machines. It was left, since one workload is too little to choose by. A clock that goes by the speed that was reached might serve both.

@@ -21,3 +21,8 @@ A node sees a note within a twentieth of `--timeout`. If all active machines are
 The same reading found that rank 0 wrote the shared copies from its machine's own, which a host with no launcher lacks. So under `sbx supervise` they were empty if rank 0 ran elsewhere.
 
 **Tests.** `test_spares_with_disks_of_their_own_find_the_inputs_in_the_archive`, and `tests/launch/test_launch_notes.py`.
+
+## A race, which the test showed once
+
+A node read its ranks' notes only twice in a heartbeat, and the test killed it sooner. A node now reads them before each message that it sends, so no vote can outrun them. The test now kills the node in a second start, after such a vote.
+A machine that is lost within a heartbeat of its first reading, with no message sent, still leaves no note.

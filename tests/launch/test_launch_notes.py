@@ -22,10 +22,13 @@ def nodes(tmp_path: Path) -> Iterator[Nodes]:
 @pytest.mark.parametrize("steps", [20, 7], ids=["same", "edited"])
 def test_a_spare_with_no_copy_runs_only_the_same_run_file(tmp_path: Path, nodes: Nodes,
                                                           steps: int) -> None:
-    """The first start fails for a folder in the way, and its script waits there to be killed."""
+    """The first start fails for a folder in the way, and a later one waits to be killed.
+
+    That is the first whose node has heard of the inputs. The vote on it has told the others.
+    """
     run, out, failed = write_run(tmp_path, small_shot(steps=20)), tmp_path / "out", tmp_path / "f"
     (out / "traces.npy/in the way").mkdir(parents=True)
-    script = (f'test -e {failed} && exec "$@"; "$@"; rm -r {out}; '
+    script = (f'test -e {failed} && exec "$@"; test "$SBX_JOB_NOTES" || exec "$@"; rm -r {out}; '
               f"echo $SBX_MEMBER > {failed}.new; mv {failed}.new {failed}; exec sleep 1000")
     nodes.options = ["--ranks", 1, "--spares", 2, "--timeout", 2]
     nodes.program = ["sh", "-c", script, "sh", WAVE, run, "--out", out]

@@ -4,6 +4,7 @@ import tomllib
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
+KNOWN_ISSUES = ROOT / "tests/known/README.md"
 
 
 def section(page: str, heading: str) -> str:
@@ -18,7 +19,14 @@ def scripts_named(text: str) -> set[str]:
 def test_each_known_issue_has_a_script_and_a_line() -> None:
     scripts = {case.stem for case in ROOT.glob("tests/known/cases/**/[!_]*.py")}
     expected = tomllib.loads((ROOT / "tests/known/expected.toml").read_text())
-    assert scripts_named(section("README.md", "Known issues")) == scripts == set(expected)
+    assert scripts_named(KNOWN_ISSUES.read_text()) == scripts == set(expected)
+
+
+def test_the_readme_has_a_line_for_each_kind_of_known_issue() -> None:
+    kinds = re.findall(r"^## (.+)$", KNOWN_ISSUES.read_text(), re.M)
+    linked = re.findall(r"known/README\.md#([\w-]+)", section("README.md", "Known issues"))
+    assert kinds
+    assert linked == [kind.lower().replace(" ", "-") for kind in kinds]
 
 
 def test_the_tutorial_quotes_its_programs() -> None:

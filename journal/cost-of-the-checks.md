@@ -67,7 +67,7 @@ A twin asks nothing of the real state. It is shared if it had at least this run'
 ## A private clock
 
 Test steps move a solver's own counter on, so its late source fires early. Sweeping every `advance` would find that, and would cost
-the form its purpose. Instead sbx watches the energy in steps with no source; [the manual](../docs/accuracy.md#what-stays-your-word) has its
+the form its purpose. Instead sbx watches the energy in steps with no source; [the manual](../docs/accuracy.md#assumptions) has its
 gaps. It refuses the solver if the energy rises from rest, if it rises and a step then fails to repeat, or if it has jumped under a step that conserves it.
 An exact run reads the energy only at each save, at steps 8, 16, 32 and so on, and at the end. Our first version read the energy at steps 8, 16, 32 and so on in lossy runs too. Those exact energies added 6% to the bytes of a short elastic run.
 

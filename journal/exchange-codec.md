@@ -259,7 +259,7 @@ The manual now keeps only what a user needs. These are the finer rules and the f
 ### Overview
 
 A codec turns one block of a repeated exchange into bytes and back, with the same bits on every CPU and compiler.
-[`auto` chooses its level](../docs/exchange.md#levels). The *strip codec* serves [the FFT's star](../docs/fft.md), whose values are cosines already.
+[`auto` chooses its level](../docs/choosing.md#levels). The *strip codec* serves [the FFT's star](../docs/fft.md), whose values are cosines already.
 The *block codec* serves all other plans. [formats/strip.md](../docs/formats/strip.md) and [formats/block.md](../docs/formats/block.md) give the bytes.
 
 | Level | What it does |

@@ -7,14 +7,13 @@ held against an uncompressed run's.
 import argparse
 import shutil
 import statistics
-import sys
 import tempfile
 import time
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 from bench import accuracy
-from bench.rig import Command, Job, Rig, RigError
+from bench.rig import Command, Job, Rig, run_benchmark
 from bench.solver import RAW, SBX, TIMEOUT_S, Network, Outcome, Side, settings_of, solve
 from bench.trial import PARTS, TOLERANCE
 from bench.workloads import FOUR_SHOTS, Workload, random_medium
@@ -109,6 +108,8 @@ def main() -> bool:
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("surveys", nargs="+", choices=SURVEYS)
     parser.add_argument("--other", type=Path, metavar="BUILD", help="takes turns with this one")
+    parser.add_argument("--raw", action="store_true", help="times uncompressed runs instead")
+    parser.add_argument("--shots", type=int, help="takes only a survey's first so many")
     parser.add_argument("--rate", type=float, default=25, help="MB/s a rank; 0 is no cap")
     parser.add_argument("--grid", nargs=3, type=int, help="in place of the workload's")
     parser.add_argument("--steps", type=int, help="in place of the workload's")
@@ -116,13 +117,14 @@ def main() -> bool:
     parser.add_argument("--seed", type=int, default=1, help="for the random media")
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="for the uncompressed runs")
     given = parser.parse_args()
-    sides = [SBX, *([Side("other", build=given.other.resolve())] if given.other else [])]
+    own = RAW if given.raw else SBX
+    sides = [own, *([Side("other", own.keys, build=given.other.resolve())] if given.other else [])]
     right = True
     with tempfile.TemporaryDirectory(prefix="sbx-overhead-") as scratch:
         folder = (given.keep or Path(scratch)).resolve()
         for survey in given.surveys:
             shots = []
-            for number, usual in enumerate(SURVEYS[survey]):
+            for number, usual in enumerate(SURVEYS[survey][:given.shots]):
                 workload = replace(usual, steps=given.steps or usual.steps,
                                    grid=tuple(given.grid) if given.grid else usual.grid)
                 words = survey, number, *workload.grid, workload.steps, given.seed
@@ -132,7 +134,4 @@ def main() -> bool:
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(0 if main() else "a run broke its limits")
-    except RigError as error:
-        sys.exit(str(error))
+    run_benchmark(main)

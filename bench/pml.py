@@ -17,7 +17,7 @@ from pathlib import Path
 import numpy as np
 
 from bench.accuracy import Array, trace_errors
-from bench.rig import BUILD, Command, Job, Rig, RigError
+from bench.rig import BUILD, Command, Job, Rig, RigError, run_benchmark
 from bench.solver import TIMEOUT_S
 from bench.trial import TOLERANCE
 
@@ -76,7 +76,4 @@ def main() -> bool:
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(0 if main() else "a run broke its limits")
-    except RigError as error:
-        sys.exit(str(error))
+    run_benchmark(main)

@@ -9,9 +9,10 @@ import os
 import secrets
 import signal
 import subprocess
+import sys
 import threading
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 BUILD = Path(os.environ.get("SBX_BUILD", Path(__file__).resolve().parents[1] / "build")).resolve()
@@ -28,6 +29,14 @@ Command = Sequence[str | Path]
 
 class RigError(RuntimeError):
     pass
+
+
+def run_benchmark(main: Callable[[], bool]) -> None:
+    """Runs `main`, which returns whether every answer was right, and exits with 0 only then."""
+    try:
+        sys.exit(0 if main() else "a run broke its limits")
+    except RigError as error:
+        sys.exit(str(error))
 
 
 class Rig:

@@ -6,7 +6,6 @@ counts only if its error is at most tolerance * sqrt(steps / 50,000).
 import argparse
 import shutil
 import statistics
-import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -14,7 +13,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from bench import workloads
-from bench.rig import Command, Job, Rig, RigError
+from bench.rig import Command, Job, Rig, run_benchmark
 from bench.solver import RAW, SBX, TIMEOUT_S, Network, Side
 from bench.trial import PARTS, TOLERANCE, Trial
 from bench.workloads import BUDGET_STEPS
@@ -91,7 +90,4 @@ def main() -> bool:
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(0 if main() else "a run broke its limits")
-    except RigError as error:
-        sys.exit(str(error))
+    run_benchmark(main)

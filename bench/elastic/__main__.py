@@ -11,7 +11,7 @@ import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
-from bench.rig import BUILD, Command, Job, Rig, RigError
+from bench.rig import BUILD, Command, Job, Rig, run_benchmark
 
 TOLERANCE = 1e-3
 BUDGET_STEPS = 50_000
@@ -107,7 +107,4 @@ def main() -> bool:
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(0 if main() else "a run's error is over its limit")
-    except RigError as error:
-        sys.exit(str(error))
+    run_benchmark(main)

@@ -13,10 +13,15 @@ namespace sbx::preload {
 
 struct Settings {
   Compress compress = Compress::automatic;
-  double relative_error =
-      0;  ///< The error's rms over the rms of the call's values. 0: none stated.
-  double absolute_error = 0;  ///< Of each real. 0: none stated.
-  /// The size of the reals that `MPI_BYTE` stands for. 0: none stated, so bytes are left alone.
+  /// Bounds on a call's rms error over the rms of its values, and on each real's error. Either one
+  /// sends several times fewer bytes. They are 0, for none, since THE WHOLE RUN HAS NO BOUND. Set
+  /// one for a program that you cannot edit, and can compare with an exact run. See
+  /// journal/preload.md.
+  double relative_error = 0;
+  double absolute_error = 0;
+  /// The size of the reals that `MPI_BYTE` stands for, so that those calls are compressed too. It
+  /// is 0, for none, since any other bytes would be damaged. Set it if every all-to-all of bytes
+  /// holds such reals. See journal/takeover.md.
   int bytes_hold = 0;
   std::optional<std::int64_t> memory_bytes;
   /// Rows and reals a row, of the planes that flat blocks are made of.

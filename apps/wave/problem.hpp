@@ -16,6 +16,7 @@
 #include "interpolation.hpp"
 #include "sbx/box.hpp"
 #include "sbx/error.hpp"
+#include "sbx/geometry.hpp"
 
 namespace wave {
 
@@ -83,6 +84,13 @@ struct Problem {
     Vector3 metres{};
     for (int axis = 0; axis < 3; ++axis) metres[axis] = point.cells(axis) * spacing_m[axis];
     return metres;
+  }
+  /// Its source is the first.
+  [[nodiscard]] sbx::Geometry geometry() const {
+    sbx::Geometry all{.grid = grid, .spacing_m = spacing_m, .dt_s = dt_s};
+    for (const Point& receiver : receivers) all.receivers_m.push_back(position_m(receiver));
+    if (!sources.empty()) all.source_m = position_m(sources.front().point);
+    return all;
   }
   /// Beyond a free surface, the field is its own mirror image with the other sign.
   [[nodiscard]] bool is_odd(int axis) const { return axis == 2 && free_surface; }

@@ -36,6 +36,25 @@ sbx_status sbx_output_steps(sbx_run* run, int64_t every, const int64_t at[], int
   });
 }
 
+sbx_status sbx_describe(sbx_run* run, const sbx_geometry* geometry) {
+  return guarded([&] {
+    const sbx_geometry& given = required(geometry, "the geometry");
+    sbx::Geometry own{.grid = std::to_array(given.grid),
+                      .spacing_m = std::to_array(given.spacing_m),
+                      .origin_m = std::to_array(given.origin_m),
+                      .dt_s = given.dt_s};
+    if (given.axes != nullptr) own.axes = given.axes;
+    const auto position = [](const double* at) { return std::array{at[0], at[1], at[2]}; };
+    if (given.receiver_count < 0)
+      throw sbx::Error(sbx::Exit::bad_input, "describe: give three coordinates for each receiver");
+    const auto count = list_of(given.receivers_m, given.receiver_count, "the receivers").size();
+    for (std::size_t i = 0; i < count; ++i)
+      own.receivers_m.push_back(position(given.receivers_m + 3 * i));
+    if (given.source_m != nullptr) own.source_m = position(given.source_m);
+    session_of(run).run.describe(own);
+  });
+}
+
 sbx_task_options sbx_default_task_options() {
   sbx_task_options options{};
   options.energy = 1;

@@ -69,7 +69,7 @@ module sbx_runs
     procedure, private :: input_address, input_address_int32
     generic :: input => input_address, input_address_int32
     include "typed_generics.inc"
-    procedure :: allow_nan, independent, no_test_steps
+    procedure :: allow_nan, describe, independent, no_test_steps
     procedure :: set_per_rank, no_inputs, no_results, no_stale_ghosts, end_here, save_next
     procedure :: keep, recall
     procedure :: solve, steps_done, traces
@@ -414,6 +414,40 @@ contains
     character(*), intent(in) :: name
     integer, intent(out), optional :: status
     call report(c_allow_nan(run%handle, c_text(name)), status)
+  end subroutine
+
+  ! `grid`, `spacing_m`, `origin_m` and `axes` follow the arrays' indices. `receivers_m(:, i)` is the
+  ! x, y and z of the i-th receiver.
+  subroutine describe(run, grid, spacing_m, dt_s, origin_m, axes, receivers_m, source_m, status)
+    class(sbx_run), intent(in) :: run
+    integer, intent(in), optional :: grid(3)
+    real(c_double), intent(in), optional :: spacing_m(3), dt_s, origin_m(3)
+    character(*), intent(in), optional :: axes
+    real(c_double), intent(in), optional, target, contiguous :: receivers_m(:, :)
+    real(c_double), intent(in), optional, target :: source_m(3)
+    integer, intent(out), optional :: status
+    type(c_geometry) :: given
+    character(:, kind=c_char), allocatable, target :: names
+    integer :: i
+    names = "zyx"
+    if (present(axes)) then
+      names = ""
+      do i = len_trim(axes), 1, -1
+        names = names // axes(i:i)
+      end do
+    end if
+    names = c_text(names)
+    given%axes = c_loc(names)
+    if (present(grid)) given%grid = reversed(grid)
+    if (present(spacing_m)) given%spacing_m = spacing_m(3:1:-1)
+    if (present(origin_m)) given%origin_m = origin_m(3:1:-1)
+    if (present(dt_s)) given%dt_s = dt_s
+    if (present(source_m)) given%source_m = c_loc(source_m)
+    if (present(receivers_m)) then
+      if (size(receivers_m) > 0) given%receivers_m = c_loc(receivers_m)
+      given%receiver_count = merge(size(receivers_m, 2), -1, size(receivers_m, 1) == 3)
+    end if
+    call report(c_describe(run%handle, given), status)
   end subroutine
 
   subroutine no_results(run, status)

@@ -139,21 +139,45 @@ inline void declare(sbx::Run& run, const Grid& grid, const Medium& medium, Waves
   for (int c = 0; c < 3; ++c) run.input("buoyancy" + std::to_string(c), medium.buoyancy[c]);
 }
 
-// Trace 3 i + c is velocity c at station i, on the ground or the sea floor.
-inline sbx::Traces stations(const Grid& grid, const Waves& waves) {
+// On the ground or the sea floor.
+inline std::vector<Index3> stations(const Grid& grid) {
+  std::vector<Index3> nodes;
+  const std::int64_t z = grid.air > 0 ? grid.air + grid.sea : grid.width + 2;
+  for (std::int64_t x = grid.width + 4; x < grid.nodes[0] - grid.width - 3; x += 8)
+    for (std::int64_t y = grid.width + 4; y < grid.nodes[1] - grid.width - 3; y += 12)
+      nodes.push_back({x, y, z});
+  return nodes;
+}
+
+// Trace 3 i + c is velocity c at station i.
+inline sbx::Traces seismograms(const Grid& grid, const Waves& waves) {
   std::vector<std::int64_t> traces;
   std::vector<const Real*> values;
-  const std::int64_t z = grid.air > 0 ? grid.air + grid.sea : grid.width + 2;
-  std::int64_t station = 0;
-  for (std::int64_t x = grid.width + 4; x < grid.nodes[0] - grid.width - 3; x += 8)
-    for (std::int64_t y = grid.width + 4; y < grid.nodes[1] - grid.width - 3; y += 12, ++station)
-      for (int c = 0; c < 3 && grid.place_of({x, y, z}) >= 0; ++c) {
-        traces.push_back(3 * station + c);
-        values.push_back(&waves.v[c][grid.place_of({x, y, z})]);
-      }
+  const auto nodes = stations(grid);
+  for (std::int64_t i = 0; i < std::ssize(nodes); ++i)
+    for (int c = 0; c < 3 && grid.place_of(nodes[i]) >= 0; ++c) {
+      traces.push_back(3 * i + c);
+      values.push_back(&waves.v[c][grid.place_of(nodes[i])]);
+    }
   return {.receivers = traces, .sample = [values](std::span<double> samples) {
             std::ranges::transform(values, samples.begin(), [](auto value) { return *value; });
           }};
+}
+
+// For `sbx export`. Depth counts from the top of the water or the ground.
+inline sbx::Geometry geometry_of(const Grid& grid, const Index3& hypocentre) {
+  const auto metres = [&](const Index3& node) {
+    return std::array{kSpacing_m * node[0], kSpacing_m * node[1],
+                      kSpacing_m * (node[2] - grid.air)};
+  };
+  sbx::Geometry geometry{.grid = grid.nodes,
+                         .spacing_m = {kSpacing_m, kSpacing_m, kSpacing_m},
+                         .origin_m = metres({}),
+                         .dt_s = kDt_s,
+                         .source_m = metres(hypocentre)};
+  for (const Index3& node : stations(grid))
+    geometry.receivers_m.insert(geometry.receivers_m.end(), 3, metres(node));
+  return geometry;
 }
 
 inline void print_result(const sbx::Statistics& stats, double seconds, std::int64_t calls,
@@ -196,6 +220,7 @@ inline sbx::TraceTable shoot(const Arguments& arguments, const std::string& fold
   Waves waves(grid, medium, arguments.number("q"), edge == Edge::pml, hypocentre,
               method == fft ? derive_by_fft(run, domain) : derive_by_lines(run, domain, method));
   declare(run, grid, medium, waves, weights);
+  run.describe(geometry_of(grid, hypocentre));
   run.independent();  // Its output uses nothing of an inversion's earlier runs.
 
   std::vector<sbx::Series<Real>> movie;
@@ -211,7 +236,7 @@ inline sbx::TraceTable shoot(const Arguments& arguments, const std::string& fold
   run.solve({.sources = [](std::int64_t n) { return std::vector{Waves::wavelet(n)}; },
              .advance = [&](auto amplitudes) { ++calls, waves.advance(amplitudes[0], masks); },
              .energy = [&] { return waves.energy(is_exact); },
-             .traces = stations(grid, waves),
+             .traces = seismograms(grid, waves),
              .after_step =
                  [&](std::int64_t n) {
                    for (int c = 0; c < 3; ++c) movie[c].append(n, waves.v[c]);

@@ -358,6 +358,22 @@ sbx_status sbx_no_stale_ghosts(sbx_run* run);
 /* Declares NaN as your marker in the image, kept array or series of this name, or in "traces". */
 sbx_status sbx_allow_nan(sbx_run* run, const char* name);
 
+/* Where and when a run's results lie, for `sbx export`. Any member may be 0. Lengths are in metres,
+ * and z is the depth. */
+typedef struct sbx_geometry {
+  int64_t grid[3]; /* The arrays with this grid get coordinates. These three follow their axes. */
+  double spacing_m[3];
+  double origin_m[3];
+  const char* axes; /* The names of those axes. Default: "xyz". */
+  double dt_s;
+  const double* receivers_m; /* The x, y and z of each receiver in turn, by its number. */
+  int64_t receiver_count;
+  const double* source_m; /* Its x, y and z. */
+} sbx_geometry;
+
+/* Call it on every rank, before `sbx_solve` or `sbx_next`. Only rank 0's values count. */
+sbx_status sbx_describe(sbx_run* run, const sbx_geometry* geometry);
+
 /* `after_step`, or the output task, comes only once the steps done are a multiple of `every`,
  * unless that is 0, or one of the `count` in `at`. Call it before `sbx_solve` or
  * `sbx_next`. */

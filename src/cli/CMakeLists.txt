@@ -1,5 +1,4 @@
 find_package(CLI11 REQUIRED)
-find_package(HDF5 REQUIRED COMPONENTS CXX)
 
 add_executable(sbx_cli main.cpp)
 set_target_properties(sbx_cli PROPERTIES OUTPUT_NAME sbx)
@@ -15,6 +14,6 @@ function(sbx_commands)
   target_link_libraries(sbx_cli PRIVATE ${ARG_LINK})
 endfunction()
 
-sbx_commands(SOURCES checkpoint_report.cpp events.cpp export.cpp hdf5_layout.cpp logged_saves.cpp
-  ls.cpp verify.cpp LINK sbx_reader HDF5::HDF5)
+sbx_commands(SOURCES checkpoint_report.cpp events.cpp logged_saves.cpp ls.cpp verify.cpp
+  LINK sbx_reader)
 sbx_commands(SOURCES launch_commands.cpp status.cpp LINK sbx_launch sbx_store)

@@ -90,11 +90,20 @@ void say_passed_over(const Catalog::Checkpoint& checkpoint) {
   fmt::print(stderr, "sbx: PASSING OVER step {}, which cannot be read\n", step_of(checkpoint));
 }
 
-void say_if_unbounded(const checkpoint::Manifest& manifest) {
+Accuracy accuracy_of(const checkpoint::Manifest& manifest) {
   run::Totals totals{budget::Ledger({})};
   if (!manifest.summary.ledger.empty()) run::read_record(manifest.summary.ledger, totals);
-  if (totals.leeway.block_tolerance == 0) return;
-  fmt::print(stderr, "sbx: {}\n", run::words_of_no_bound(totals.leeway.block_tolerance));
+  const run::Leeway& leeway = totals.leeway;
+  const bool is_finished = stage_of(manifest).is_finished;
+  if (leeway.block_tolerance != 0)
+    return {HUGE_VAL, run::words_of_no_bound(leeway.block_tolerance), is_finished};
+  if (leeway.tolerance >= 1) return {std::nullopt, "", is_finished};
+  return {std::max(leeway.tolerance, leeway.loosest_tolerance), "", is_finished};
+}
+
+void say_if_unbounded(const checkpoint::Manifest& manifest) {
+  const std::string why = accuracy_of(manifest).why_unbounded;
+  if (!why.empty()) fmt::print(stderr, "sbx: {}\n", why);
 }
 
 }  // namespace sbx::series

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "store/catalog.hpp"
@@ -32,7 +33,13 @@ std::vector<const checkpoint::Catalog::Checkpoint*> select_results(
 
 /// Tells the user, on standard error, that an older one is read instead.
 void say_passed_over(const checkpoint::Catalog::Checkpoint& checkpoint);
-/// The same, if its steps were taken with a `block_tolerance`.
+struct Accuracy {
+  std::optional<double> tolerance;  ///< Infinite if it has no bound. Before 0.4 it is unknown.
+  std::string why_unbounded;
+  bool is_finished = false;
+};
+Accuracy accuracy_of(const checkpoint::Manifest& manifest);
+/// Tells the user likewise if its steps were taken with a `block_tolerance`.
 void say_if_unbounded(const checkpoint::Manifest& manifest);
 
 }  // namespace sbx::series

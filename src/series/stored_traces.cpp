@@ -8,6 +8,7 @@
 #include "codec/field/field_codec.hpp"
 #include "sbx/error.hpp"
 #include "series/steps.hpp"
+#include "store/format/geometry.hpp"
 #include "verify/traces/known_terms.hpp"
 
 namespace sbx::series {
@@ -106,6 +107,13 @@ TraceTable read_traces(const checkpoint::Catalog& catalog, const checkpoint::Man
   }
   add_known_terms(catalog, manifest, table);
   return table;
+}
+
+Geometry read_geometry(const checkpoint::Catalog& catalog, const checkpoint::Manifest& manifest) {
+  const auto pieces = pieces_of(manifest, checkpoint::kGeometryItem);
+  if (pieces.empty()) return {};
+  const auto& [set, item, piece] = pieces.front();
+  return checkpoint::unpack_geometry(codec::unpack_bytes(catalog.section(*set, item, piece)));
 }
 
 }  // namespace sbx::series

@@ -1,6 +1,7 @@
-// The traces of one checkpoint, straight from the files of its stores.
+// The traces and the geometry of one checkpoint, straight from the files of its stores.
 #pragma once
 
+#include "sbx/geometry.hpp"
 #include "sbx/traces.hpp"
 #include "store/catalog.hpp"
 
@@ -13,5 +14,8 @@ bool has_traces(const checkpoint::Manifest& manifest);
 
 /// Throws `Exit::bad_input` if there are none, and `Exit::halted` if a piece has no good copy.
 TraceTable read_traces(const checkpoint::Catalog& catalog, const checkpoint::Manifest& manifest);
+
+/// What the program has described, if anything. Throws `Exit::halted` likewise.
+Geometry read_geometry(const checkpoint::Catalog& catalog, const checkpoint::Manifest& manifest);
 
 }  // namespace sbx::series

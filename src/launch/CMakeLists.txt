@@ -10,7 +10,7 @@ sbx_part(membership
 sbx_part(mender SOURCES mending/mender.cpp LINK sbx_membership sbx_store)
 
 sbx_part(launch
-  SOURCES applicant.cpp net/address.cpp net/network.cpp net/seal.cpp
+  SOURCES applicant.cpp capped_links.cpp net/address.cpp net/network.cpp net/seal.cpp
           os/files.cpp os/process.cpp os/scratch.cpp os/stuck_connections.cpp
           os/mpi_segments.cpp os/touched_pages.cpp
           ranks/forwarding.cpp ranks/open_mpi_files.cpp ranks/pages.cpp

@@ -8,12 +8,14 @@
 #include <fstream>
 #include <thread>
 
+#include "launch/capped_links.hpp"
 #include "launch/net/seal.hpp"
 #include "launch/os/process.hpp"
 #include "launch/os/scratch.hpp"
 #include "launch/stores_before.hpp"
 #include "launch/vote_file.hpp"
 #include "sbx/error.hpp"
+#include "store/store.hpp"
 
 namespace sbx::launch {
 namespace {
@@ -48,13 +50,32 @@ std::optional<int> status_of(pid_t child) {
   return waitpid(child, &status, WNOHANG) == 0 ? status_if_stuck(child) : status;
 }
 
+/// By the events of all its runs.
+std::int64_t saves_in(const fs::path& store) {
+  std::vector<fs::path> roots{store};
+  std::error_code ignored;
+  for (const auto& run : fs::directory_iterator(store / "runs", ignored)) roots.push_back(run);
+  std::int64_t saves = 0;
+  for (const fs::path& root : roots) {
+    std::ifstream events(root / checkpoint::kEventsName);
+    for (std::string line; std::getline(events, line);)
+      saves += line.find(R"("checkpoint_saved")") != std::string::npos ? 1 : 0;
+  }
+  return saves;
+}
+
 class Nodes {
  public:
-  explicit Nodes(const LocalJob& job) : ports_(job.members) {
+  explicit Nodes(const LocalJob& job) : ports_(job.bytes_per_s ? 0 : job.members) {
+    std::optional<CappedLinks> links;
+    if (job.bytes_per_s) links.emplace(job.members, *job.bytes_per_s, scratch_.path());
+    const auto address = [&](int member) {
+      return links ? CappedLinks::address(member) : ports_[member].member;
+    };
     const fs::path members = scratch_.path() / "members";
     const fs::path secret = scratch_.path() / "secret";
     std::ofstream list(members);
-    for (const ReservedPort& port : ports_) list << port.member << '\n';
+    for (int member = 0; member < job.members; ++member) list << address(member) << '\n';
     list.close();
     std::ofstream(secret) << random_text();
     fs::permissions(secret, fs::perms::owner_read | fs::perms::owner_write);
@@ -62,22 +83,17 @@ class Nodes {
     for (int member = 0; member < job.members; ++member) {
       const std::string machine = fmt::format("machine{}", member);
       const fs::path store = job.store / machine;
-      std::vector<std::string> arguments = {"node",
-                                            "--members",
-                                            fmt::format("@{}", members.string()),
-                                            "--self",
-                                            ports_[member].member,
-                                            "--machine",
-                                            machine,
-                                            "--store",
-                                            store.string(),
-                                            "--secret-file",
-                                            secret,
-                                            "--quiet"};
+      std::vector<std::string> arguments = {
+          "node",          "--members",     fmt::format("@{}", members.string()),
+          "--self",        address(member), "--machine",
+          machine,         "--store",       store.string(),
+          "--secret-file", secret,          "--quiet"};
       arguments.insert(arguments.end(), job.node_options.begin(), job.node_options.end());
       const auto before = inspect_votes(store).votes;
       last_ending_ = std::max(last_ending_, before ? before->record.ending.round : 0);
-      stores_[spawn(own_subcommand(arguments))] = store;
+      if (member == job.victim) victim_ = {store, saves_in(store)};
+      const auto start = [&] { stores_[spawn(own_subcommand(arguments))] = store; };
+      links ? links->enter(member, start) : start();
     }
   }
   Nodes(const Nodes&) = delete;
@@ -93,7 +109,7 @@ class Nodes {
 
   int wait() {
     while (!stores_.empty() && !(ended_at_ && monotonic_now() - *ended_at_ > kStragglerWait)) {
-      const auto signal = signals_.next(Time{1000});
+      const auto signal = signals_.next(Time{victim_ ? 100 : 1000});
       if (signal == SIGINT) return exit_code_of(SIGINT);
       if (signal && signal != SIGCHLD) {
         for (const auto& node : stores_) kill(node.first, *signal);
@@ -104,12 +120,30 @@ class Nodes {
         return status.has_value();
       });
       if (refused_) return exit_code_;
+      if (victim_ && !ended_at_ && saves_in(victim_->store) > victim_->earlier_saves) kill_victim();
     }
+    if (victim_ && exit_code_ == 0)
+      fmt::print(stderr,
+                 "sbx: --kill has killed nothing, since the job ended first. Save sooner\n");
     if (!cause_.empty() && exit_code_ != 0) fmt::print(stderr, "sbx: {}\n", cause_);
     return exit_code_;
   }
 
  private:
+  struct Victim {
+    fs::path store;
+    std::int64_t earlier_saves = 0;
+  };
+
+  void kill_victim() {
+    for (const auto& [node, store] : stores_) {
+      if (store != victim_->store) continue;
+      fmt::print(stderr, "sbx: killing {}, as --kill asks\n", store.filename().string());
+      kill(node, SIGKILL);
+    }
+    victim_.reset();
+  }
+
   void note_exit(const fs::path& store, int exit_code) {
     if (ended_at_) return;
     exit_code_ = exit_code;
@@ -134,6 +168,7 @@ class Nodes {
   std::vector<ReservedPort> ports_;
   std::map<pid_t, fs::path> stores_;  ///< Of the nodes that are alive.
   Round last_ending_ = 0;             ///< Of earlier jobs.
+  std::optional<Victim> victim_;
   std::optional<Time> ended_at_;
   bool refused_ = false;
   int exit_code_ = 0;

@@ -81,4 +81,4 @@ A model that wrote none of these changes read them, up to the cheaper sum and th
 
 The campaign's `two_passes` scenarios now run at a tolerance of 1e-4, and are held to that. At the default they spent a twentieth of their budget, passed their audit, and reached no second pass. They are in float64, so noise and limit keep the ratio that they had. A deeper receiver and a shorter run were tried too, and each took a third pass after a restart on other boxes.
 
-`test_an_export_is_what_its_name_says` took `.nc` as an ending that is refused. That is now HDF5, so it takes `.vtk`.
+`test_an_export_is_what_its_name_says` took `.sgy` and `.nc` as endings that are refused. Both are now written, so it takes `.csv` and `.vtk`, and the message lists the new endings.

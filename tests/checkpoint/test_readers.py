@@ -246,7 +246,7 @@ def test_an_export_is_what_its_name_says(site: Path) -> None:
     for name, magic in ("u.npy", b"\x93NUMPY"), ("u.H5", b"\x89HDF"), ("u.hdf5", b"\x89HDF"):
         sbx("export", "own", "--out", name)
         assert (site / name).read_bytes().startswith(magic)
-    for name in "v.sgy", "v.vtk", "v.npy.gz":
-        assert ".npy, .h5 or .hdf5" in sbx("export", "own", "--out", name, code=64)
+    for name in "v.csv", "v.vtk", "v.npy.gz":
+        assert ".npy, .h5, .nc, .xdmf or .sgy" in sbx("export", "own", "--out", name, code=64)
     assert "cannot hold npy" in sbx("export", "own", "--out", "v.h5", "--format", "npy", code=64)
     assert not list(site.glob("v.*"))

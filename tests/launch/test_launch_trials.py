@@ -31,7 +31,8 @@ def test_one_command_tries_a_slow_network_with_a_spare_and_a_kill(tmp_path: Path
     # No load can make the bytes quicker than their links.
     assert summary["step_s_p50"] > 0.6 * summary["bytes_sent"] / 150 / (3 * 5e6)
     assert summary["restarts"] == 1 and list((tmp_path / "stores/machine3").rglob("*.piece"))
-    assert np.array_equal(*(np.load(at / "out/traces.npy") for at in (tmp_path, tmp_path / "plain")))
+    assert np.array_equal(np.load(tmp_path / "out/traces.npy"),
+                          np.load(tmp_path / "plain/out/traces.npy"))
 
 
 @pytest.mark.parametrize("options", [

@@ -56,9 +56,11 @@ PARAVIEW = """if True:
         while mesh.IsA("vtkMultiBlockDataSet"):
             mesh = mesh.GetBlock(0)
         values = mesh.GetPointData().GetArray(0)
-        print(json.dumps([time, mesh.GetBounds(), values.GetName(), vtk_to_numpy(values).tolist()]))"""
+        numbers = vtk_to_numpy(values).tolist()
+        print(json.dumps([time, mesh.GetBounds(), values.GetName(), numbers]))"""
 needs_paraview = pytest.mark.skipif(
-    subprocess.run([PYTHON, "-c", "import vtkmodules.vtkIOXdmf2"], capture_output=True).returncode > 0,
+    subprocess.run([PYTHON, "-c", "import vtkmodules.vtkIOXdmf2"],
+                   capture_output=True).returncode > 0,
     reason="it needs ParaView's XDMF readers, of python3-paraview")
 
 
@@ -200,5 +202,6 @@ def test_the_export_of_sbx_wave_has_the_traces_of_its_own_gather(tmp_path: Path)
             segyio.open(out / "traces.sgy") as own:
         assert np.array_equal(ours.trace.raw[:], own.trace.raw[:])
         assert np.array_equal(ours.samples, own.samples)
-        assert np.array_equal(*(each.attributes(segyio.TraceField.GroupX)[:] for each in (ours, own)))
+        x = segyio.TraceField.GroupX
+        assert np.array_equal(ours.attributes(x)[:], own.attributes(x)[:])
     assert list(labelled(out, "wave").step) == [40, 39]

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <cfenv>
 #include <chrono>
 #include <limits>
@@ -295,6 +296,30 @@ TEST(Exchange, AStreamSendsEachBlockAsItIsReleased) {
     }
     plan.finish();
   }
+}
+
+TEST(Exchange, PlansCrossTheLinkInTheOrderOfTheirRelease) {
+  if (size_of() == 1) GTEST_SKIP() << "needs two machines";
+  const int last = size_of() - 1;
+  const Index3 extent{1, 1, 4'000'000};
+  Layout layout;
+  if (rank_in() == 0) layout.send.push_back({last, 0, extent, dense_strides(extent)});
+  if (rank_in() == last) layout.receive.push_back({0, 0, extent, dense_strides(extent)});
+  Exchanger exchanger(MPI_COMM_WORLD, {.compress = Compress::off});
+  std::array plans{exchanger.plan<float>(layout), exchanger.plan<float>(layout)};
+  const std::vector<float> from(layout.send.size() * extent[2], 1);
+  std::vector to(2, std::vector<float>(layout.receive.size() * extent[2]));
+  Stream opened_first(plans[0], std::span(from), std::span(to[0]));
+  Stream released_first(plans[1], std::span(from), std::span(to[1]));
+  if (rank_in() == 0) {
+    released_first.release(0);
+    opened_first.release(0);
+  }
+  if (rank_in() == last) {
+    opened_first.wait_for(0);
+    EXPECT_TRUE(released_first.arrived(0));
+  }
+  for (auto& plan : plans) plan.finish();
 }
 
 TEST(Exchange, CanAddWhatArrives) {

@@ -21,20 +21,24 @@
 namespace wave {
 namespace {
 
-template <class T>
-void all_reduce_each(std::span<T> values, MPI_Datatype type, MPI_Op operation, MPI_Comm comm) {
-  MPI_Allreduce(MPI_IN_PLACE, values.data(), static_cast<int>(values.size()), type, operation,
-                comm);
-}
-
-template <class T>
-T all_reduce(T value, MPI_Datatype type, MPI_Op operation, MPI_Comm comm) {
-  all_reduce_each(std::span(&value, 1), type, operation, comm);
-  return value;
-}
-
 constexpr int kGatherTag = 1;
 constexpr int kSwapTag = 2;
+constexpr int kGreetingTag = 3;
+
+/// MPI's non-blocking collectives pass along a binomial tree. A first message may take seconds on a
+/// large network, so its links come up together here, and not level by level.
+void greet(int rank, int size, MPI_Comm comm) {
+  std::vector<MPI_Request> requests;
+  for (int reach = 1; reach < size; reach *= 2) {
+    if ((rank & reach) != 0) {
+      MPI_Isend(nullptr, 0, MPI_BYTE, rank - reach, kGreetingTag, comm, &requests.emplace_back());
+      break;
+    }
+    if (rank + reach >= size) continue;
+    MPI_Irecv(nullptr, 0, MPI_BYTE, rank + reach, kGreetingTag, comm, &requests.emplace_back());
+  }
+  MPI_Waitall(static_cast<int>(requests.size()), requests.data(), MPI_STATUSES_IGNORE);
+}
 
 template <class T>
 void send(const std::vector<T>& values, int to, MPI_Comm comm) {
@@ -91,16 +95,12 @@ void require_whole(std::span<const std::byte> bytes, std::uint64_t sent) {
 }
 
 template <class Items>
-Items broadcast_items(Items items, int from, MPI_Comm comm) {
-  std::array<std::uint64_t, 2> header{items.size(), checksum(std::as_bytes(std::span(items)))};
-  MPI_Bcast(header.data(), 2, MPI_UINT64_T, from, comm);
-  items.resize(header[0]);
-  for (auto rest = std::as_writable_bytes(std::span(items)); !rest.empty();) {
-    const auto count = std::min<std::size_t>(rest.size(), 1 << 30);
-    MPI_Bcast(rest.data(), static_cast<int>(count), MPI_BYTE, from, comm);
-    rest = rest.subspan(count);
-  }
-  require_whole(std::as_bytes(std::span(items)), header[1]);
+Items broadcast_items(Items items, int from, const sbx::Collectives& ranks) {
+  const auto own = std::as_bytes(std::span(items));
+  std::vector bytes(own.begin(), own.end());
+  ranks.broadcast(bytes, from);
+  items.resize(bytes.size() / sizeof(typename Items::value_type));
+  std::ranges::copy(bytes, std::as_writable_bytes(std::span(items)).begin());
   return items;
 }
 
@@ -111,7 +111,15 @@ Team::Team(int& argc, char**& argv) {
   MPI_Init_thread(&argc, &argv, MPI_THREAD_FUNNELED, &provided);
   MPI_Comm_rank(comm_, &rank_);
   MPI_Comm_size(comm_, &size_);
-  MPI_Comm_dup(comm_, &failures_);
+  greet(rank_, size_, comm_);
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Comm_idup(comm_, &failures_, &request);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+const sbx::Collectives& Team::ranks() const {
+  if (!ranks_) ranks_.emplace(comm_);
+  return *ranks_;
 }
 
 Team::~Team() {
@@ -129,61 +137,46 @@ bool Team::is_first_on_machine() const {
   return std::ranges::find(all, all[rank_]) == all.begin() + rank_;
 }
 
-double Team::sum(double value) const { return all_reduce(value, MPI_DOUBLE, MPI_SUM, comm_); }
+double Team::sum(double value) const {
+  sum_each({&value, 1});
+  return value;
+}
 
 std::uint64_t Team::sum(std::uint64_t value) const {
   sum_each({&value, 1});
   return value;
 }
 
-void Team::sum_each(std::span<std::uint64_t> values) const {
-  std::vector sealed(values.begin(), values.end());
-  sealed.push_back(linear_seal(values));
-  all_reduce_each(std::span(sealed), MPI_UINT64_T, MPI_SUM, comm_);
-  std::copy_n(sealed.begin(), values.size(), values.begin());
-  require_undamaged(linear_seal(values) == sealed.back());
-}
+void Team::sum_each(std::span<std::uint64_t> values) const { ranks().all_reduce(values, MPI_SUM); }
+
+void Team::sum_each(std::span<double> values) const { ranks().all_reduce(values, MPI_SUM); }
 
 double Team::max(double value) const {
-  std::array twice{value, value};
-  all_reduce_each<double>(twice, MPI_DOUBLE, MPI_MAX, comm_);
-  require_undamaged(twice[0] == twice[1]);
-  return twice[0];
+  max_each({&value, 1});
+  return value;
 }
 
-void Team::sum_to_root(std::span<double> values) const {
-  // Each goes twice. The two sums may be taken in different orders.
-  constexpr double kRoundOff = 1e-8;
-  std::vector twice(values.begin(), values.end());
-  twice.insert(twice.end(), values.begin(), values.end());
-  for (const double value : values) twice.push_back(std::abs(value));
-  MPI_Reduce(is_root() ? MPI_IN_PLACE : twice.data(), is_root() ? twice.data() : nullptr,
-             static_cast<int>(twice.size()), MPI_DOUBLE, MPI_SUM, 0, comm_);
-  for (std::size_t i = 0, n = values.size(); is_root() && i < n; ++i) {
-    values[i] = twice[i];
-    const double size = twice[2 * n + i];
-    require_undamaged(!std::isfinite(size) ||
-                      std::abs(twice[i] - twice[n + i]) <= kRoundOff * size);
-  }
-}
+void Team::max_each(std::span<double> values) const { ranks().all_reduce(values, MPI_MAX); }
 
 std::string Team::broadcast(std::string text, int from) const {
-  return broadcast_items(std::move(text), from, comm_);
+  return broadcast_items(std::move(text), from, ranks());
 }
 
-std::string Team::give_to_machines(std::string text, int from) const {
-  if (max(rank_ == from && !text.empty() ? 1 : 0) == 0) return {};
-  MPI_Comm firsts = MPI_COMM_NULL;
-  MPI_Comm_split(comm_, is_first_on_machine() ? 0 : MPI_UNDEFINED, rank_ == from ? 0 : 1, &firsts);
-  if (firsts == MPI_COMM_NULL) return {};
-  text = broadcast_items(std::move(text), 0, firsts);
-  MPI_Comm_free(&firsts);
-  return text;
+std::string Team::give_to_machines(const std::string& text, int from) const {
+  // In slices, so that the other ranks never hold much of it.
+  constexpr std::size_t kSliceBytes = 1 << 20;
+  const bool keeps = is_first_on_machine();
+  std::string whole;
+  for (std::size_t at = 0;; at += kSliceBytes) {
+    const auto slice = broadcast(rank_ == from ? text.substr(at, kSliceBytes) : "", from);
+    if (keeps) whole += slice;
+    if (slice.size() < kSliceBytes) return whole;
+  }
 }
 
 template <class Item>
 std::vector<Item> Team::broadcast(std::vector<Item> list) const {
-  return broadcast_items(std::move(list), 0, comm_);
+  return broadcast_items(std::move(list), 0, ranks());
 }
 
 template std::vector<std::int64_t> Team::broadcast(std::vector<std::int64_t>) const;
@@ -274,14 +267,15 @@ void Team::agree(const std::function<void()>& work, const std::function<void()>&
   }
   if (meanwhile) {
     MPI_Request request = MPI_REQUEST_NULL;
-    MPI_Ibarrier(comm_, &request);
+    int nothing = 0;  // MPI's barrier would open new links.
+    MPI_Iallreduce(MPI_IN_PLACE, &nothing, 1, MPI_INT, MPI_MAX, comm_, &request);
     wait_politely(meanwhile, [&](int* done) { MPI_Test(&request, done, MPI_STATUS_IGNORE); });
   }
-  const int first = all_reduce(error ? rank_ : size_, MPI_INT, MPI_MIN, comm_);
+  const auto first = static_cast<int>(-max(error ? -rank_ : -size_));
   if (first == size_) return;
-  int code = error ? static_cast<int>(error->exit()) : 0;
-  MPI_Bcast(&code, 1, MPI_INT, first, comm_);
-  throw sbx::Error(static_cast<sbx::Exit>(code), broadcast(error ? error->what() : "", first));
+  const std::string word =
+      broadcast(error ? static_cast<char>(error->exit()) + std::string(error->what()) : "", first);
+  throw sbx::Error(static_cast<sbx::Exit>(word.front()), word.substr(1));
 }
 
 void Team::fail(const sbx::Error& error) const {

@@ -6,11 +6,13 @@
 #include <cstdint>
 #include <exception>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "problem.hpp"
+#include "sbx/collectives.hpp"
 #include "sbx/error.hpp"
 
 namespace wave {
@@ -36,12 +38,12 @@ class Team {
   [[nodiscard]] double sum(double value) const;
   [[nodiscard]] std::uint64_t sum(std::uint64_t value) const;
   void sum_each(std::span<std::uint64_t> values) const;
+  void sum_each(std::span<double> values) const;
   [[nodiscard]] double max(double value) const;
-  /// Leaves the sums on the root.
-  void sum_to_root(std::span<double> values) const;
+  void max_each(std::span<double> values) const;
   [[nodiscard]] std::string broadcast(std::string text, int from = 0) const;
   /// From the first rank of one machine to that of each. Other ranks get nothing.
-  [[nodiscard]] std::string give_to_machines(std::string text, int from) const;
+  [[nodiscard]] std::string give_to_machines(const std::string& text, int from) const;
   template <class Item>
   [[nodiscard]] std::vector<Item> broadcast(std::vector<Item> list) const;
   /// Every rank's bytes on the root, and nothing elsewhere. At most 2 GiB in all.
@@ -73,10 +75,13 @@ class Team {
   [[noreturn]] void fail(const sbx::Error& error) const;
 
  private:
+  [[nodiscard]] const sbx::Collectives& ranks() const;
+
   MPI_Comm comm_ = MPI_COMM_WORLD;
   MPI_Comm failures_ = MPI_COMM_NULL;
   int rank_ = 0;
   int size_ = 0;
+  mutable std::optional<sbx::Collectives> ranks_;
   mutable std::vector<int> machines_;  ///< Once they have been asked for.
 };
 

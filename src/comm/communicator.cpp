@@ -3,14 +3,74 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
+#include "comm/machines.hpp"
 #include "comm/sealed.hpp"
+#include "comm/tree_pass.hpp"
 #include "comm/wait.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::comm {
+
+struct Trees {
+  Tree wide;
+  Tree narrow;
+
+  [[nodiscard]] const Tree& for_bytes(std::size_t bytes) const {
+    return bytes <= kShortBytes ? wide : narrow;
+  }
+};
+
 namespace {
+
+/// A communicator has the users' tags, and then those of its collectives. MPI promises 32,768.
+constexpr int kUsersTags = 256;
+constexpr int kTagsEach = 512;
+/// A long reduction goes in slices, since a rank has a buffer for each child.
+constexpr std::size_t kSliceBytes = 56 << 14;
+
+/// What sbx has learnt of an MPI communicator, as an attribute of it.
+struct Known {
+  std::shared_ptr<const Trees> trees;
+  std::weak_ptr<SharedComm> own;     ///< Itself, if it is one of sbx's duplicates.
+  std::shared_ptr<SharedComm> lent;  ///< Its duplicate for borrowers, once they need one.
+};
+
+Known& known_of(MPI_Comm comm) {
+  static const int key = [] {
+    const auto forget = [](MPI_Comm /*comm*/, int /*key*/, void* known, void* /*state*/) {
+      delete static_cast<Known*>(known);
+      return MPI_SUCCESS;
+    };
+    int made = MPI_KEYVAL_INVALID;
+    check(MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, forget, &made, nullptr),
+          "MPI_Comm_create_keyval");
+    return made;
+  }();
+  void* known = nullptr;
+  int found = 0;
+  check(MPI_Comm_get_attr(comm, key, static_cast<void*>(&known), &found), "MPI_Comm_get_attr");
+  if (found == 0) check(MPI_Comm_set_attr(comm, key, known = new Known), "MPI_Comm_set_attr");
+  return *static_cast<Known*>(known);
+}
+
+/// It begins a broadcast's first message, which holds the bytes too if they fit.
+struct Header {
+  std::uint64_t bytes = 0;
+  std::uint64_t checksum = 0;
+  std::uint64_t seal = 0;
+
+  [[nodiscard]] std::uint64_t true_seal() const {
+    return base::checksum(std::as_bytes(std::span(&bytes, 1)), checksum);
+  }
+  [[nodiscard]] bool is_short() const { return bytes <= kShortBytes - sizeof(Header); }
+};
+
+void require_whole(bool is_whole) {
+  if (!is_whole) throw Error(Exit::halted, "a broadcast was damaged on its way; check the network");
+}
 
 /// Starts `call(arguments..., &handle)` and takes ownership of the handle.
 template <class Call, class... Arguments>
@@ -77,78 +137,153 @@ Communicator::Communicator(MPI_Comm parent) : shared_(make_shared_comm()) {
   check(MPI_Comm_size(get(), &size_), "MPI_Comm_size");
   allow_sockets(size_);
   reap_collectives();
+  shared_->tags_given = kTagsEach;
+  const Known& known = known_of(parent);
+  if (const auto above = known.own.lock()) shared_->machines = above->machines;
+  shared_->trees = known.trees;
   try {
+    if (!shared_->trees) meet(parent);
     shared_->id = free_retired(*this);
+    machine_of_each_rank(*this);  // Once, for all that are made of this one.
   } catch (const Error& error) {
     if (error.exit() != Exit::halted) throw;
-    // Versions before 0.4 part ways with this one here, before anything can be compared.
+    // Earlier versions part ways with this one here, before anything can be compared.
     const std::string advice =
         "the ranks could not meet; check that all run the same version of sbx: ";
     throw Error(Exit::halted, advice + error.what());
   }
+  known_of(get()) = {shared_->trees, shared_, nullptr};
+}
+
+/// Finds the trees, by MPI's own collectives.
+void Communicator::meet(MPI_Comm parent) {
+  // Earlier versions take it for a damaged header of an empty broadcast.
+  constexpr std::array<std::uint64_t, 2> kGreeting{0, 0x7362782074726565};
+  auto greeting = kGreeting;
+  start_collective(shared_, std::as_writable_bytes(std::span(greeting)), "MPI_Ibcast",
+                   [&](void* own, MPI_Request* request) {
+                     return MPI_Ibcast(own, sizeof greeting, MPI_BYTE, 0, get(), request);
+                   })
+      .wait();
+  require_whole(greeting == kGreeting);
+  std::vector<Location> all(size_);
+  all[rank_] = own_location();
+  start_reduction(shared_, get(), std::as_writable_bytes(std::span(all)), MPI_UINT8_T, MPI_BOR)
+      .wait();
+  const std::vector<int>& machines = shared_->machines = number_machines(all);
+  shared_->trees = std::make_shared<const Trees>(
+      Trees{Tree::wide(machines, rank_), Tree::narrow(machines, rank_)});
+  known_of(parent).trees = shared_->trees;
+
+  // A first message may take seconds. So all links come up together, and not level by level.
+  std::vector<Request> requests;
+  const int tag = kUsersTags + static_cast<int>(collectives_++);
+  for (const Tree* each : {&shared_->trees->wide, &shared_->trees->narrow}) {
+    if (const auto above = each->parent()) requests.push_back(send({}, *above, tag));
+    for (const int child : each->children()) requests.push_back(receive({}, child, tag));
+  }
+  for (Request& request : requests) request.wait();
+}
+
+Communicator::Communicator(std::shared_ptr<SharedComm> shared, int first_tag)
+    : shared_(std::move(shared)), first_tag_(first_tag) {
+  check(MPI_Comm_rank(get(), &rank_), "MPI_Comm_rank");
+  check(MPI_Comm_size(get(), &size_), "MPI_Comm_size");
+}
+
+Communicator Communicator::borrow(MPI_Comm parent) {
+  Known& known = known_of(parent);
+  for (const auto& shared : {known.own.lock(), known.lent}) {
+    if (!shared || shared->tags_given > kPartingTag) continue;
+    if (known.own.expired()) shared->machines.clear();
+    return Communicator(shared, std::exchange(shared->tags_given, shared->tags_given + kTagsEach));
+  }
+  Communicator fresh(parent);
+  known.lent = fresh.shared_;
+  return fresh;
+}
+
+const Tree& Communicator::tree() const { return shared_->trees->wide; }
+
+int Communicator::wire_tag(int tag) const { return tag == kPartingTag ? tag : first_tag_ + tag; }
+
+// The messages of one that was cut short may still come, so its tag must not be used again.
+template <class Work>
+auto Communicator::with_next_tag(const Work& work) const {
+  ++shared_->collectives;
+  const std::size_t turn = collectives_++ % kCollectiveTags;
+  if (unfinished_.test(turn))
+    throw Error(Exit::halted, "an earlier error cut a collective short; start the program again");
+  unfinished_.set(turn);
+  auto result = work(kUsersTags + static_cast<int>(turn));
+  unfinished_.reset(turn);
+  return result;
 }
 
 Request Communicator::send(std::span<const std::byte> bytes, int peer, int tag) const {
   return start(shared_, Request::Kind::send, peer, "MPI_Isend", MPI_Isend, bytes.data(),
-               to_count(bytes.size()), MPI_BYTE, peer, tag, get());
+               to_count(bytes.size()), MPI_BYTE, peer, wire_tag(tag), get());
 }
 
 Request Communicator::send_synchronous(std::span<const std::byte> bytes, int peer, int tag) const {
   return start(shared_, Request::Kind::send, peer, "MPI_Issend", MPI_Issend, bytes.data(),
-               to_count(bytes.size()), MPI_BYTE, peer, tag, get());
+               to_count(bytes.size()), MPI_BYTE, peer, wire_tag(tag), get());
 }
 
 Request Communicator::receive(std::span<std::byte> bytes, int peer, int tag) const {
   return start(shared_, Request::Kind::receive, peer, "MPI_Irecv", MPI_Irecv, bytes.data(),
-               to_count(bytes.size()), MPI_BYTE, peer, tag, get());
+               to_count(bytes.size()), MPI_BYTE, peer, wire_tag(tag), get());
 }
 
 Request Communicator::send(const std::byte* first, const Shape& shape, int peer, int tag) const {
   return start(shared_, Request::Kind::send, peer, "MPI_Isend", MPI_Isend, first, 1, shape.get(),
-               peer, tag, get());
+               peer, wire_tag(tag), get());
 }
 
 Request Communicator::receive(std::byte* first, const Shape& shape, int peer, int tag) const {
   return start(shared_, Request::Kind::receive, peer, "MPI_Irecv", MPI_Irecv, first, 1, shape.get(),
-               peer, tag, get());
+               peer, wire_tag(tag), get());
 }
 
 std::optional<Envelope> Communicator::probe(int peer, int tag) const {
   const NoYields no_yields;
   int found = 0;
   MPI_Status status;
-  check(MPI_Iprobe(peer, tag, get(), &found, &status), "MPI_Iprobe");
+  check(MPI_Iprobe(peer, wire_tag(tag), get(), &found, &status), "MPI_Iprobe");
   if (found == 0) return std::nullopt;
   int bytes = 0;
   check(MPI_Get_count(&status, MPI_BYTE, &bytes), "MPI_Get_count");
-  return Envelope{status.MPI_SOURCE, status.MPI_TAG, bytes};
+  return Envelope{status.MPI_SOURCE, tag, bytes};
 }
 
-Request Communicator::start_barrier() const {
-  return start_collective(shared_, {}, "MPI_Ibarrier", [&](void*, MPI_Request* request) {
-    return MPI_Ibarrier(get(), request);
-  });
+void Communicator::barrier() const { std::ignore = all_reduce(0, MPI_MAX); }
+
+Reduction::operator Request() && {
+  return start_reduction(comm_->shared_, comm_->get(), values_, type_, op_);
 }
 
-// MPI's barrier has every rank call a new peer in each round, one after another. A large network
-// forgets paths that are so rarely used, while those of the reductions stay open.
-void Communicator::barrier() const {
-  constexpr int kManyRanks = 64;
-  if (size_ < kManyRanks) return start_barrier().wait();
-  std::ignore = all_reduce(0, MPI_MAX);
+void Reduction::wait() && {
+  for (std::size_t done = 0; done == 0 || done < values_.size(); done += kSliceBytes) {
+    const auto slice = values_.subspan(done, std::min(values_.size() - done, kSliceBytes));
+    Sealed sealed = seal(slice, type_, op_);
+    const auto combine = [&](std::span<const std::byte> from, std::span<std::byte> into) {
+      check(MPI_Reduce_local(from.data(), into.data(), to_count(into.size() / kCellBytes),
+                             sealed.cell, sealed.op),
+            "MPI_Reduce_local");
+    };
+    const Tree& tree = comm_->shared_->trees->for_bytes(sealed.bytes.size());
+    const auto reduce = [&](int tag) {
+      return TreePass(*comm_, tree, tag).reduce(std::move(sealed.bytes), combine);
+    };
+    unseal(comm_->with_next_tag(reduce), slice);
+  }
 }
 
-Request Communicator::start_all_reduce(std::span<std::byte> values, MPI_Datatype type,
-                                       MPI_Op op) const {
-  return start_reduction(shared_, get(), values, type, op);
-}
-
-// Open MPI's non-blocking all-gather connects every rank to every other. Its reduction is a tree.
 void Communicator::fill_in(std::span<const std::byte> mine, std::size_t offset,
                            std::span<std::byte> all) const {
   std::ranges::fill(all, std::byte{0});
   std::ranges::copy(mine, all.subspan(offset).begin());
-  start_all_reduce(all, MPI_UINT8_T, MPI_BOR).wait();
+  Reduction(*this, all, MPI_UINT8_T, MPI_BOR).wait();
 }
 
 Envelope Communicator::await(int peer, int tag) const {
@@ -185,10 +320,35 @@ void Communicator::refuse_together(const std::string& complaint) const {
   if (const auto first = first_of(complaint); !first.empty()) throw Error(Exit::bad_input, first);
 }
 
-void Communicator::broadcast_in_place(std::span<std::byte> bytes, int root) const {
-  start_collective(shared_, bytes, "MPI_Ibcast", [&](void* own, MPI_Request* request) {
-    return MPI_Ibcast(own, to_count(bytes.size()), MPI_BYTE, root, get(), request);
-  }).wait();
+void Communicator::spread(
+    std::span<const std::byte> bytes, int root,
+    const std::function<std::span<std::byte>(std::size_t bytes)>& make_room) const {
+  const Trees& trees = *shared_->trees;
+  Header header;
+  TreePass::Bytes message(kShortBytes);
+  if (rank_ == root) {
+    header = {bytes.size(), base::checksum(bytes)};
+    header.seal = header.true_seal();
+    std::memcpy(message.data(), &header, sizeof header);
+    message.resize(sizeof header);
+    if (header.is_short()) message.insert(message.end(), bytes.begin(), bytes.end());
+  }
+  const auto pass_along = [&](const Tree& tree) {
+    message = with_next_tag(
+        [&](int tag) { return TreePass(*this, tree, tag).spread(std::move(message), root); });
+  };
+  pass_along(trees.wide);
+  std::memcpy(&header, message.data(), sizeof header);
+  require_whole(header.seal == header.true_seal());
+  if (!header.is_short()) {
+    message =
+        rank_ == root ? TreePass::Bytes(bytes.begin(), bytes.end()) : TreePass::Bytes(header.bytes);
+    pass_along(trees.narrow);
+  }
+  const auto arrived =
+      std::span(message).subspan(header.is_short() ? sizeof header : 0, header.bytes);
+  require_whole(base::checksum(arrived) == header.checksum);
+  if (rank_ != root) std::ranges::copy(arrived, make_room(arrived.size()).begin());
 }
 
 }  // namespace sbx::comm

@@ -3,8 +3,10 @@
 #include <mpi.h>
 
 #include <array>
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -48,27 +50,53 @@ struct Envelope {
 Request start_sum(MPI_Comm comm, std::span<int> values);
 Request start_max(MPI_Comm comm, std::span<int> values);
 
+class Communicator;
+class Tree;
 struct JoinedSums;
+
+/// A reduction that begins in one of two ways, which all ranks must choose alike.
+class [[nodiscard]] Reduction {
+ public:
+  Reduction(const Communicator& comm, std::span<std::byte> values, MPI_Datatype type, MPI_Op op)
+      : comm_(&comm), values_(values), type_(type), op_(op) {}
+
+  /// At once, along sbx's own tree, which has few hops.
+  void wait() &&;
+  /// In the background. That is MPI's, which also moves while a rank is in the client's MPI calls.
+  /// The values change only when the request is seen done; until then it may be dropped.
+  operator Request() &&;  // NOLINT(*-explicit-constructor,*-explicit-conversions)
+
+ private:
+  const Communicator* comm_;
+  std::span<std::byte> values_;
+  MPI_Datatype type_;
+  MPI_Op op_;
+};
 
 /// The ranks of `MPI_COMM_WORLD`.
 int job_size();
 
 /// A private duplicate of a communicator. MPI's errors on it become `Error`, and every call that
 /// blocks does so in `wait_until`. One message holds less than 2 GiB. No message of one ever
-/// reaches another: see shared_comm.hpp.
+/// reaches another: see shared_comm.hpp. Its tags are those below 256, and `kPartingTag`.
 class Communicator {
  public:
   /// Collective.
   explicit Communicator(MPI_Comm parent);
+  /// Collective, but it mostly sends nothing: it takes other tags on the duplicate that sbx has of
+  /// `parent` already. All that share one must begin their background collectives in one order.
+  static Communicator borrow(MPI_Comm parent);
   Communicator(Communicator&&) noexcept = default;
   Communicator& operator=(Communicator&&) noexcept = default;
   ~Communicator() = default;
 
   [[nodiscard]] MPI_Comm get() const { return shared_->comm; }
   /// The same on all its ranks, and that of no other communicator.
-  [[nodiscard]] std::uint64_t id() const { return shared_->id; }
+  [[nodiscard]] std::uint64_t id() const { return shared_->id + first_tag_; }
   [[nodiscard]] int rank() const { return rank_; }
   [[nodiscard]] int size() const { return size_; }
+  /// That of short collectives. Whatever shares it needs no new links, and keeps these warm.
+  [[nodiscard]] const Tree& tree() const;
 
   [[nodiscard]] Request send(std::span<const std::byte> bytes, int peer, int tag) const;
   /// Done only once the peer has begun to receive it.
@@ -77,20 +105,17 @@ class Communicator {
   /// The block of that shape which starts at `first`.
   [[nodiscard]] Request send(const std::byte* first, const Shape& shape, int peer, int tag) const;
   [[nodiscard]] Request receive(std::byte* first, const Shape& shape, int peer, int tag) const;
-  [[nodiscard]] std::optional<Envelope> probe(int peer = MPI_ANY_SOURCE,
-                                              int tag = MPI_ANY_TAG) const;
+  [[nodiscard]] std::optional<Envelope> probe(int peer, int tag) const;
 
   /// Unreceived messages with `kPartingTag` then do not keep it from being freed.
   void allow_partings() const { shared_->has_partings = true; }
 
-  [[nodiscard]] Request start_barrier() const;
   void barrier() const;
 
-  /// In place. `values` change only when the request is seen done; until then it may be dropped.
-  /// Where they arrive damaged, that throws `Exit::halted`.
+  /// In place. Where the values arrive damaged, that throws `Exit::halted`.
   template <class T>
-  [[nodiscard]] Request start_all_reduce(std::span<T> values, MPI_Op op) const {
-    return start_all_reduce(std::as_writable_bytes(values), datatype<T>(), op);
+  Reduction start_all_reduce(std::span<T> values, MPI_Op op) const {
+    return {*this, std::as_writable_bytes(values), datatype<T>(), op};
   }
   template <class T>
   [[nodiscard]] T all_reduce(T value, MPI_Op op) const {
@@ -119,13 +144,10 @@ class Communicator {
   /// Makes `items` equal to the root's, or throws `Exit::halted` where they arrive damaged.
   template <Plain T>
   void broadcast(std::vector<T>& items, int root) const {
-    std::array<std::uint64_t, 2> header{items.size(), 0};
-    if (rank_ == root) header[1] = base::checksum(std::as_bytes(std::span(items)));
-    broadcast_in_place(std::as_writable_bytes(std::span(header)), root);
-    items.resize(header[0]);
-    broadcast_in_place(std::as_writable_bytes(std::span(items)), root);
-    if (base::checksum(std::as_bytes(std::span(items))) != header[1])
-      throw Error(Exit::halted, "a broadcast was damaged on its way; check the network");
+    spread(std::as_bytes(std::span(items)), root, [&](std::size_t bytes) {
+      items.resize(bytes / sizeof(T));
+      return std::as_writable_bytes(std::span(items));
+    });
   }
   /// The root's `text`.
   [[nodiscard]] std::string broadcast(const std::string& text, int root) const;
@@ -143,19 +165,32 @@ class Communicator {
 
  private:
   friend class LateSum;
+  friend class Reduction;
   friend std::vector<int> machine_of_each_rank(const Communicator& comm);
 
+  explicit Communicator(std::shared_ptr<SharedComm> shared, int first_tag);
+
   [[nodiscard]] Envelope await(int peer, int tag) const;
-  Request start_all_reduce(std::span<std::byte> values, MPI_Datatype type, MPI_Op op) const;
-  void broadcast_in_place(std::span<std::byte> bytes, int root) const;
+  /// What MPI calls it.
+  [[nodiscard]] int wire_tag(int tag) const;
+  /// Calls `work` with the tag for a collective that blocks.
+  template <class Work>
+  auto with_next_tag(const Work& work) const;
+  /// Each rank but the root gets `bytes` where `make_room` says.
+  void spread(std::span<const std::byte> bytes, int root,
+              const std::function<std::span<std::byte>(std::size_t bytes)>& make_room) const;
+  void meet(MPI_Comm parent);
   /// Gives every rank `all`, of which each knows the part at its `offset`.
   void fill_in(std::span<const std::byte> mine, std::size_t offset, std::span<std::byte> all) const;
 
   std::shared_ptr<SharedComm> shared_;
+  int first_tag_ = 0;
+  static constexpr std::size_t kCollectiveTags = 255;
+  mutable std::size_t collectives_ = 0;  ///< Those that block.
+  mutable std::bitset<kCollectiveTags> unfinished_;
   int rank_ = 0;
   int size_ = 0;
   mutable std::shared_ptr<JoinedSums> unstarted_;
-  mutable std::vector<int> machines_;  ///< Once they have been asked for.
 };
 
 }  // namespace sbx::comm

@@ -20,20 +20,28 @@ std::string machine_name() {
   return host.data();
 }
 
-std::vector<int> machine_of_each_rank(const Communicator& comm) {
-  if (!comm.machines_.empty()) return comm.machines_;
+Location own_location() {
   const std::string name = machine_name();
-  std::unordered_map<std::uint64_t, int> numbers;
-  std::vector<int> machines;
   const cpu_set_t cores = base::own_cores();
   const auto digest = base::checksum(std::as_bytes(std::span(name)));
-  const std::array own{digest, base::checksum(std::as_bytes(std::span(&cores, 1)), digest)};
-  const auto all = comm.all_gather(own);
+  return {digest, base::checksum(std::as_bytes(std::span(&cores, 1)), digest)};
+}
+
+std::vector<int> number_machines(std::span<const Location> all) {
+  std::unordered_map<std::uint64_t, int> numbers;
+  std::vector<int> machines;
   machines.reserve(all.size());
   for (const auto& [machine, its_cores] : all)
     machines.push_back(numbers.try_emplace(machine, numbers.size()).first->second);
-  share_each_core_among(std::ranges::count(all, own) / CPU_COUNT(&cores));
-  return comm.machines_ = machines;
+  const cpu_set_t cores = base::own_cores();
+  share_each_core_among(std::ranges::count(all, own_location()) / CPU_COUNT(&cores));
+  return machines;
+}
+
+std::vector<int> machine_of_each_rank(const Communicator& comm) {
+  std::vector<int>& known = comm.shared_->machines;
+  if (known.empty()) known = number_machines(comm.all_gather(own_location()));
+  return known;
 }
 
 std::vector<int> cores_of_each_rank(const Communicator& comm, std::span<const int> machines) {

@@ -17,7 +17,7 @@
 namespace sbx::comm {
 namespace {
 
-using Values = std::array<std::byte, 56>;
+using Values = std::array<std::byte, kCellBytes - sizeof(std::uint64_t)>;
 
 struct Cell {
   Values values{};

@@ -10,6 +10,8 @@
 
 namespace sbx::comm {
 
+inline constexpr std::size_t kCellBytes = 64;
+
 /// What to give MPI in place of the values.
 struct Sealed {
   std::vector<std::byte> bytes;

@@ -25,6 +25,8 @@ Retired& retired() {
 void retire(SharedComm* shared) {
   const std::unique_ptr<SharedComm> owned(shared);
   const std::scoped_lock lock(retired().mutex);
+  shared->trees.reset();
+  shared->machines = std::vector<int>();
   if (shared->id != 0) retired().by_id.emplace(shared->id, *shared);
 }
 

@@ -7,10 +7,12 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 namespace sbx::comm {
 
 class Communicator;
+struct Trees;
 
 /// This rank's hold on a communicator, which its requests share.
 struct SharedComm {
@@ -20,6 +22,9 @@ struct SharedComm {
   std::uint64_t received = 0;  ///< Those that were seen to arrive whole.
   std::uint64_t collectives = 0;
   bool has_partings = false;
+  int tags_given = 0;  ///< To the communicators that share it.
+  std::shared_ptr<const Trees> trees;
+  std::vector<int> machines;  ///< Of each rank, once known. A client's may name them anew.
 };
 
 /// Of empty messages that nobody need receive, on a communicator that allows them.

@@ -90,7 +90,8 @@ Link stream_between(const comm::Communicator& comm, int from, int to) {
 
 }  // namespace
 
-Benchmark::Benchmark(const comm::Communicator& comm) : comm_(comm.get()) {
+Benchmark::Benchmark(const comm::Communicator& comm)
+    : comm_(comm::Communicator::borrow(comm.get())) {
   const std::vector<int> machine_of = comm::machine_of_each_rank(comm_);
   for (int rank = 0; rank < comm_.size(); ++rank) {
     if (machine_of[rank] == machines()) first_ranks_.push_back(rank);

@@ -36,7 +36,7 @@ Notes notes_of(const comm::Communicator& comm, std::span<const int> machine_of_r
 }  // namespace
 
 Watcher::Watcher(const comm::Communicator& comm, double step_s)
-    : comm_(comm.get()),
+    : comm_(comm::Communicator::borrow(comm.get())),
       machine_of_rank_(comm::machine_of_each_rank(comm_)),
       policy_(notes_of(comm_, machine_of_rank_)),
       step_s_(step_s),

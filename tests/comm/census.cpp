@@ -9,6 +9,8 @@
 #include <fstream>
 #include <string>
 
+#include "tree_passes.hpp"
+
 namespace {
 
 int collectives = 0;
@@ -51,6 +53,16 @@ int MPI_Init_thread(int* argc, char*** argv, int wanted, int* given) {
   PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, report, &key, nullptr);
   PMPI_Comm_set_attr(MPI_COMM_SELF, key, nullptr);
   return code;
+}
+int MPI_Isend(const void* data, int count, MPI_Datatype type, int peer, int tag, MPI_Comm comm,
+              MPI_Request* request) {
+  if (sbx::test::begins_collective(comm, tag)) ++collectives;
+  return PMPI_Isend(data, count, type, peer, tag, comm, request);
+}
+int MPI_Irecv(void* data, int count, MPI_Datatype type, int peer, int tag, MPI_Comm comm,
+              MPI_Request* request) {
+  if (sbx::test::begins_collective(comm, tag)) ++collectives;
+  return PMPI_Irecv(data, count, type, peer, tag, comm, request);
 }
 COUNTED(MPI_Iallreduce,
         (const void* in, void* out, int n, MPI_Datatype t, MPI_Op op, MPI_Comm c, MPI_Request* r),

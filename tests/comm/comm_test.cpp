@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <set>
 #include <thread>
 
 #include "comm/communicator.hpp"
@@ -70,10 +71,12 @@ TEST(Communicator, ACollectiveThatAHookCutsShortTouchesNothingOfTheCaller) {
     const Communicator comm(MPI_COMM_WORLD);
     if (late) {
       other.barrier();
-      EXPECT_EQ(comm.all_reduce(value, MPI_SUM), 4);
+      double sum = value;
+      Request(comm.start_all_reduce(std::span(&sum, 1), MPI_SUM)).wait();
+      EXPECT_EQ(sum, 4);
     } else {
       const Hook failing([]() -> bool { throw Error(Exit::halted, "a bad block"); });
-      EXPECT_THROW(comm.start_all_reduce(std::span(&value, 1), MPI_SUM).wait(), Error);
+      EXPECT_THROW(Request(comm.start_all_reduce(std::span(&value, 1), MPI_SUM)).wait(), Error);
     }
   }
   if (!late) other.barrier();
@@ -81,12 +84,59 @@ TEST(Communicator, ACollectiveThatAHookCutsShortTouchesNothingOfTheCaller) {
   EXPECT_EQ(value, 1);
 }
 
+TEST(Communicator, OneThatBlocksAndIsCutShortReachesNoLaterOne) {
+  const Communicator comm(MPI_COMM_WORLD);
+  double value = 1;
+  {
+    const Communicator cut = Communicator::borrow(comm.get());
+    const Hook failing([]() -> bool { throw Error(Exit::halted, "a bad block"); });
+    if (cut.rank() != 3) {
+      EXPECT_THROW(cut.start_all_reduce(std::span(&value, 1), MPI_SUM).wait(), Error);
+    }
+  }
+  EXPECT_EQ(Communicator::borrow(comm.get()).all_reduce(2.0, MPI_SUM), 8);
+  EXPECT_EQ(value, 1);
+}
+
+TEST(Communicator, BroadcastsOfAnyLengthComeFromAnyRootInOrder) {
+  const Communicator comm(MPI_COMM_WORLD);
+  for (int round = 0; round < 400; ++round) {
+    constexpr std::array kSizes{0, 1, 3976, 3977, 32 << 10, (32 << 10) + 1, 70};
+    std::string text(round < 4 ? (5 << 20) + 3 : kSizes.at(round % kSizes.size()), ' ');
+    for (int i = round; char& letter : text) letter = static_cast<char>(i++ % 251);
+    const int root = round % comm.size();
+    ASSERT_TRUE(comm.broadcast(comm.rank() == root ? text : "other", root) == text);
+  }
+}
+
+// They outnumber the tags of one duplicate.
+TEST(Communicator, BorrowersShareFewDuplicatesAndNoMessage) {
+  const Communicator own(MPI_COMM_WORLD);
+  for (MPI_Comm parent : {own.get(), MPI_COMM_WORLD}) {
+    std::vector<Communicator> all;
+    std::set<MPI_Comm> duplicates;
+    std::set<std::uint64_t> ids;
+    for (int round = 0; round < 150; ++round) {
+      const Communicator& comm = all.emplace_back(Communicator::borrow(parent));
+      duplicates.insert(comm.get());
+      ids.insert(comm.id());
+      comm.barrier();
+      EXPECT_FALSE(comm.probe(MPI_ANY_SOURCE, 0));
+      comm.barrier();
+      comm.send({}, comm.rank() ^ 1, 0).wait();
+    }
+    EXPECT_LE(duplicates.size(), 4);
+    EXPECT_EQ(ids.size(), all.size());
+    for (const Communicator& comm : all) comm.receive({}, comm.rank() ^ 1, 0).wait();
+  }
+}
+
 TEST(Communicator, AMessageThatNobodyReceivedNeverReachesALaterOne) {
   const int one = 1;
   for (int round = 0; round < 20; ++round) {
     const Communicator comm(MPI_COMM_WORLD);
     comm.barrier();
-    EXPECT_FALSE(comm.probe());
+    EXPECT_FALSE(comm.probe(MPI_ANY_SOURCE, 0));
     comm.barrier();
     if (comm.rank() == round % 4) comm.send(std::as_bytes(std::span(&one, 1)), 3, 0).wait();
   }
@@ -105,8 +155,9 @@ TEST(Communicator, AQuietOneIsFreedOnceAllItsRanksHaveLetGo) {
   first->send({}, first->rank() ^ 1, 0).wait();
   first->receive({}, first->rank() ^ 1, 0).wait();
   static_cast<void>(first->receive({}, MPI_ANY_SOURCE, 1));
-  static_cast<void>(first->start_barrier());
-  first->barrier();
+  int value = 0;
+  static_cast<void>(Request(first->start_all_reduce(std::span(&value, 1), MPI_MAX)));
+  Request(first->start_all_reduce(std::span(&value, 1), MPI_MAX)).wait();
   if (first->rank() < 3) first.reset();
   const Communicator second(MPI_COMM_WORLD);
   EXPECT_EQ(freed, 0);

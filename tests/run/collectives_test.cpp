@@ -1,6 +1,7 @@
 // Each collective of a start takes 30 ms or more on hundreds of machines.
 #include <gtest/gtest.h>
 
+#include "../comm/tree_passes.hpp"
 #include "job_starts.hpp"
 #include "pond.hpp"
 #include "sbx/fft.hpp"
@@ -12,6 +13,16 @@ int collectives = 0;
 
 // NOLINTBEGIN(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)
 extern "C" {
+int MPI_Isend(const void* data, int count, MPI_Datatype type, int peer, int tag, MPI_Comm comm,
+              MPI_Request* request) {
+  if (sbx::test::begins_collective(comm, tag)) ++collectives;
+  return PMPI_Isend(data, count, type, peer, tag, comm, request);
+}
+int MPI_Irecv(void* data, int count, MPI_Datatype type, int peer, int tag, MPI_Comm comm,
+              MPI_Request* request) {
+  if (sbx::test::begins_collective(comm, tag)) ++collectives;
+  return PMPI_Irecv(data, count, type, peer, tag, comm, request);
+}
 int MPI_Iallreduce(const void* from, void* data, int count, MPI_Datatype type, MPI_Op op,
                    MPI_Comm comm, MPI_Request* request) {
   ++collectives;

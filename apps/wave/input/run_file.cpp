@@ -200,7 +200,7 @@ RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
   if (holder < 0) {
     for (const TableFile* table : tables) files.push_back(read_table_alike(team, table->path));
     if (!shared_copy_.empty() && !is_scripts) nlohmann::json::to_cbor(files, packed);
-    packed = team.give_to_machines(std::move(packed), 0);
+    packed = team.give_to_machines(packed, 0);
   }
   for (std::size_t i = 0; team.is_root() && i < tables.size(); ++i)
     tables[i]->bytes = std::make_shared<const std::string>(std::move(files.at(i + 1)));

@@ -34,7 +34,7 @@ void Energies::write(const Team& team, const OutputFolder* folder, std::int64_t 
   auto rows = rows_;
   rows.resize(steps / kEverySteps);
   if (steps % kEverySteps != 0) rows.push_back(latest_);
-  team.sum_to_root(rows);
+  team.sum_each(rows);
   if (folder == nullptr) return;
   std::string text = "step,energy\n";
   for (std::int64_t row = 0; row < std::ssize(rows); ++row) {

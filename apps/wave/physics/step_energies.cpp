@@ -17,7 +17,7 @@ bool StepEnergies::is_noisy(std::int64_t steps_done) {
     estimates.push_back(*balance.energy + input_since);
     input_since += balance.net_input;
   }
-  team_.sum_to_root(estimates);
+  team_.sum_each(estimates);
   // Six values with a deviation of half a tolerance come so close once in 1,000 times.
   constexpr double kMostScatter = 0.2;
   const auto [least, most] = std::ranges::minmax(estimates);

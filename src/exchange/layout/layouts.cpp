@@ -67,7 +67,7 @@ std::vector<Block> lines(std::span<const std::int64_t> counts,
 }  // namespace
 
 Layout transpose(MPI_Comm comm, const Box& from, const Box& to) {
-  const comm::Communicator own(comm);
+  const auto own = comm::Communicator::borrow(comm);
   const auto boxes = own.all_gather(std::array{from, to});
   Layout layout{{}, {}, comm, array_extent(from), array_extent(to)};
   Coverage coverage;

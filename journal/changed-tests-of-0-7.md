@@ -82,3 +82,5 @@ A model that wrote none of these changes read them, up to the cheaper sum and th
 The campaign's `two_passes` scenarios now run at a tolerance of 1e-4, and are held to that. At the default they spent a twentieth of their budget, passed their audit, and reached no second pass. They are in float64, so noise and limit keep the ratio that they had. A deeper receiver and a shorter run were tried too, and each took a third pass after a restart on other boxes.
 
 `test_an_export_is_what_its_name_says` took `.sgy` and `.nc` as endings that are refused. Both are now written, so it takes `.csv` and `.vtk`, and the message lists the new endings.
+
+`test_block_cap.py` now records one exchange in 19, where that was one in 23. It wants 30 of them, and had 29 once steps from rest stopped counting as exchanges. Each is held to the same cap.

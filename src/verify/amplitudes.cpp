@@ -99,8 +99,7 @@ bool Amplitudes::forces_anyway() const {
 std::uint64_t Amplitudes::fire_all() const {
   std::vector<double> ranges(highs_.size());
   std::ranges::transform(highs_, lows_, ranges.begin(), std::minus{});
-  trial_->load_rest();
-  trial_->advance(ranges);
+  trial_->from_rest([&] { trial_->advance(ranges); });
   have_all_fired_ = true;
   const comm::Communicator& comm = *trial_->subject().comm;
   return comm.all_reduce(
@@ -219,8 +218,10 @@ bool Amplitudes::cancel(const LocalSteps& steps, const std::vector<Term>& terms,
     };
     if (locally) {
       steps.locally(probe, step);
+    } else if (const bool have_fired = std::exchange(have_all_fired_, true); probe != 0) {
+      step();
     } else {
-      std::exchange(have_all_fired_, true) && probe == 0 ? trial_->repeat(step) : step();
+      have_fired ? trial_->repeat(step) : trial_->exchanger().expect_zeros(step);
     }
     trial_->state().scale(factor);
     if (sum) {

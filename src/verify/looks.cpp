@@ -20,6 +20,9 @@ using base::square;
 /// A residual of this many times its round-off may be no more than that.
 constexpr double kRoundOffLuck = 2;
 
+/// Of the budget, and out of its slack: what only whole blocks could have shown of one stretch.
+constexpr double kUnseenShare = budget::kSlackShare / 8;
+
 /// 8, 64, 512 and so on.
 bool is_milestone(std::int64_t steps) {
   const auto count = static_cast<std::uint64_t>(steps);
@@ -68,12 +71,20 @@ void tell_apart(Trial& trial, Residual& residual, double allowance, double sprea
 }
 
 Sighting look(Trial& trial, const Identity& identity, const Findings& findings,
-              const Stretch& stretch, const budget::Ledger& ledger) {
+              const Stretch& stretch, const budget::Ledger& ledger, bool was_as_foreseen) {
   Residual residual(
       trial, identity, findings, stretch.spans.back().last,
       findings.linear_in_sources ? loudest_amplitudes(trial, stretch) : std::vector<double>());
   const bool is_rough = trial.may_be_rough() && trial.exchanger().compresses();
-  Sighting seen{.all = residual.take(0, stretch.highest_allowance, is_rough)};
+  trial.load_real_state();
+  const bool by_short_route =
+      was_as_foreseen && trial.has_short_route() &&
+      trial.subject().comm->all(residual.most_by_whole_blocks() *
+                                    (stretch.round_off + square(stretch.bias)) <=
+                                kUnseenShare * ledger.limit());
+  Sighting seen;
+  trial.by_short_route(by_short_route,
+                       [&] { seen.all = residual.take(0, stretch.highest_allowance, is_rough); });
   seen.foreseen_round_off = residual.foreseen_round_off();
   seen.charged_round_off =
       std::max(square(ledger.terms().round_off * ledger.precision()) * ledger.energy(),
@@ -83,7 +94,8 @@ Sighting look(Trial& trial, const Identity& identity, const Findings& findings,
                     1e-3 * ledger.limit() / square(static_cast<double>(ledger.terms().steps));
   const auto is_charged = [&] { return seen.all <= seen.charged_round_off + seen.negligible; };
   // A rough step spoils such data as indices, which is no error of the run's.
-  if (is_rough && !is_charged()) seen.all = residual.take(0, stretch.highest_allowance);
+  if ((is_rough || by_short_route) && !is_charged())
+    seen.all = residual.take(0, stretch.highest_allowance);
   if (is_charged()) return seen;
   // A source on a clock of the solver's own looks like error, and a second pass would lack it.
   require_replay(trial, identity.typical_step, true);
@@ -140,11 +152,15 @@ void Checks::look_at(StepKind& kind, budget::Ledger& ledger) {
   const Findings& findings = record_.findings.value();
   const bool is_typical = findings.orders.empty() || kind.order == findings.orders[0];
   const double old_factor = ledger.surprises().round_off;
+  const bool was_as_foreseen =
+      old_factor <= 1 && ledger.surprises().bias == 0 && kind.surcharge == 0;
   // What one look finds lasts only to the next. The first may be of a field near underflow.
   if (is_typical) ledger.surprises() = {};
   Sighting seen;
   with_trial_aside([&](Trial& trial) {
-    trial.outlast_disk([&] { seen = look(trial, record_.identity, findings, kind.open, ledger); });
+    trial.outlast_disk([&] {
+      seen = look(trial, record_.identity, findings, kind.open, ledger, was_as_foreseen);
+    });
   });
   const Stretch stretch = std::exchange(kind.open, {});
   const double old_surcharge = std::exchange(kind.surcharge, 0);

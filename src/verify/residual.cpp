@@ -10,6 +10,36 @@
 #include "verify/step_checks.hpp"
 
 namespace sbx::run {
+namespace {
+
+/// The highest mean square of any line through this rank's box, or of any plane.
+template <class T>
+double loudest_part(std::span<T> values, const Part& part, bool of_planes) {
+  if (part.indices) return HUGE_VAL;
+  const Index3& extent = part.box.extent;
+  double loudest = 0;
+  for (std::size_t axis = 0; axis < 3 && !values.empty(); ++axis) {
+    Index3 parts = extent;
+    for (std::size_t other = 0; other < 3; ++other) {
+      if ((other == axis) != of_planes) parts.at(other) = 1;
+    }
+    if (!of_planes && part.grid.at(axis) == 1) continue;
+    Index3 stride = dense_strides(parts);
+    std::ranges::transform(stride, parts, stride.begin(),
+                           [](auto apart, auto count) { return count > 1 ? apart : 0; });
+    std::vector<double> sums(volume(parts));
+    for (std::int64_t row = 0; row < extent[0] * extent[1]; ++row) {
+      auto at = row / extent[1] * stride[0] + row % extent[1] * stride[1];
+      for (const double value : values.subspan(row * extent[2], extent[2]))
+        sums[std::exchange(at, at + stride[2])] += value * value;
+    }
+    loudest = std::max(loudest, std::ranges::max(sums) * static_cast<double>(sums.size()) /
+                                    static_cast<double>(values.size()));
+  }
+  return loudest;
+}
+
+}  // namespace
 
 Residual::Residual(Trial& trial, const Identity& identity, const Findings& findings, std::int64_t n,
                    std::vector<double> amplitudes)
@@ -72,6 +102,23 @@ double Residual::take(int draw, double allowance, bool is_rough) {
   state.scale(-1 / boost);
   sum->add_to_state(1);
   return energy();
+}
+
+// A transform spreads its round-off over whole lines or planes, by the mean square of each. The
+// findings have that of a state in which all are alike.
+double Residual::most_by_whole_blocks() {
+  State& state = trial_->state();
+  const bool of_planes = std::ranges::all_of(findings_->costs, [&](const UseCost& cost) {
+    return trial_->exchanger().census(cost.plan).stands_for_fft;
+  });
+  double most = 0;
+  state.for_each([&](auto values, std::size_t array) {
+    const double weight =
+        findings_->round_off[array] * static_cast<double>(volume(state[array].grid));
+    if (weight > 0) most = std::max(most, weight * loudest_part(values, state[array], of_planes));
+  });
+  const comm::Communicator& comm = *trial_->subject().comm;
+  return most / comm.all_reduce(state.highest_squares(findings_->round_off), MPI_SUM);
 }
 
 double Residual::energy() {

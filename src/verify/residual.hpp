@@ -24,6 +24,9 @@ class Residual {
   /// differently. Each `draw` has its own noise and last digits. If it `is_rough`, the last step is
   /// compressed, which can only raise the result.
   double take(int draw, double allowance, bool is_rough = false);
+  /// For the present state: a bound on the round-off that the operators add by whole blocks, over
+  /// the foreseen round-off. The highest of all ranks' holds.
+  double most_by_whole_blocks();
   /// Of what the state holds.
   double energy();
   /// What the findings make of the round-off in that step.

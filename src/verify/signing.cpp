@@ -60,8 +60,7 @@ bool Checks::has_stored_signature(std::int64_t steps_done) {
   if (!compare_solver_signature(steps_done).empty() || !solver_signature_) return false;
   bool is_same = false;
   with_trial_aside([&](Trial& trial) {
-    trial.load_rest();
-    cheaply([&] { trial.energy(); });
+    trial.from_rest([&] { cheaply([&] { trial.energy(); }); });
     is_same = LocalSigner(trial, identity, stored.exchanges).problem() == stored.problem &&
               trial.changed_bytes().empty();
   });

@@ -81,7 +81,7 @@ class Experiment {
   [[nodiscard]] std::optional<std::array<std::uint64_t, 2>> take_bits_by_lossy_routes(
       Trial& trial) const {
     std::optional<std::array<std::uint64_t, 2>> bits;
-    trial.exchanger().by_lossy_routes([&] { bits = take_bits(trial); });
+    trial.exchanger().by_lossy_routes([&] { bits = take_bits(trial); }, true);
     return bits;
   }
   /// After that: whether the receivers read nothing but the arrays that are probed.

@@ -59,13 +59,13 @@ std::uint64_t SpotCheck::answer_probe(const LocalSteps& steps) const {
 }
 
 void SpotCheck::fire_sources(Trial& trial) const {
-  trial.load_rest();
-  if (!identity_->by_amplitudes) return trial.step(identity_->source_step.value_or(0));
+  if (!identity_->by_amplitudes)
+    return trial.from_rest([&] { trial.step(identity_->source_step.value_or(0)); });
   // Each is on its own scale, so that none hides in another's units.
   std::vector<double> amplitudes(trial.sources(0).size(), 1);
   for (std::size_t i = 0; i < std::min(amplitudes.size(), identity_->scales.size()); ++i)
     amplitudes[i] = std::max(unit_of_scale(identity_->scales[i]), kLeastUnit);
-  trial.advance(amplitudes);
+  trial.from_rest([&] { trial.advance(amplitudes); });
 }
 
 }  // namespace sbx::run

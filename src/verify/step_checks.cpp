@@ -96,7 +96,8 @@ Sketch StepChecks::change(bool with_noise) {
   load_start();
   if (with_noise) trial_->add_probe(sizes, 1);
   const Sketch before = state_->sketch();
-  trial_->step(identity_->typical_step);
+  const auto step = [this] { trial_->step(identity_->typical_step); };
+  before.is_zero() ? trial_->exchanger().expect_zeros(step) : step();
   return state_->sketch() - before;
 }
 
@@ -149,8 +150,8 @@ void StepChecks::require_replay_of_noise() {
 
 // Arrays differ in their units. With the same energy in each, none hides in another's round-off.
 void StepChecks::weigh_arrays() {
-  trial_->load_rest();
-  const double at_rest = trial_->energy();
+  double at_rest = 0;
+  trial_->from_rest([&] { at_rest = trial_->energy(); });
   std::vector<double> weights(state_->size());
   for (std::size_t array = 0; array < weights.size(); ++array) {
     if ((*state_)[array].constant) continue;

@@ -229,9 +229,13 @@ std::vector<double> Trial::sample() const {
   return samples;
 }
 
-Sketch Trial::source(std::int64_t n) {
+void Trial::from_rest(const std::function<void()>& work) const {
   load_rest();
-  step(n);
+  exchanger().expect_zeros(work);
+}
+
+Sketch Trial::source(std::int64_t n) {
+  from_rest([&] { step(n); });
   return state().sketch();
 }
 
@@ -240,15 +244,15 @@ bool Trial::has_dear_exact_route() const {
 }
 
 void Trial::run_through(std::int64_t n) {
-  load_rest();
-  by_short_route(true, [&] { step(n); });
+  from_rest([&] { by_short_route(true, [&] { step(n); }); });
 }
 
 bool Trial::try_silently(const std::function<void()>& work) {
   // An iteration may never converge on copies.
   constexpr std::size_t kMostExchanges = 256;
   if (!has_dear_exact_route()) return false;
-  const exchange::Echo echo = exchanger().locally(kMostExchanges, 0, work);
+  const exchange::Echo echo =
+      exchanger().locally(kMostExchanges, 0, [&] { exchanger().expect_zeros(work); });
   silent_exchanges_ = static_cast<std::int64_t>(echo.exchanges);
   return subject_.comm->all_reduce(echo.silent ? 1 : 0, MPI_MIN) == 1;
 }

@@ -144,6 +144,8 @@ class Trial {
   /// What this rank's receivers read in the present state.
   [[nodiscard]] std::vector<double> sample() const;
 
+  /// Calls `work` on a state at rest. An operator skips inputs that are all 0.
+  void from_rest(const std::function<void()>& work) const;
   /// What step `n` makes of a state at rest.
   Sketch source(std::int64_t n);
   /// Takes it again only for its uses, or so that a callback can follow it.

@@ -24,7 +24,7 @@ def source(*position_m: float) -> solver.Keys:
 def exchanges(folder: Path, monkeypatch: pytest.MonkeyPatch, **keys: object) -> list[Exchange]:
     """Of a run on two slabs, in which most whole blocks must be lossy."""
     monkeypatch.setenv("SBX_HISTORY", str(folder / "history"))
-    monkeypatch.setenv("SBX_HISTORY_VALUES", "23")
+    monkeypatch.setenv("SBX_HISTORY_VALUES", "19")
     run = solver.small_shot(spacing_m=[10.0] * 3, steps=STEPS, layout="slabs", compress="always",
                             receivers_m=[[0.0, 0.0, 0.0]], boundary={"kind": "periodic"}, **keys)
     solver.solve(solver.write_run(folder, run), folder / "out", [1, 1])

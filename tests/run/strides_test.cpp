@@ -24,7 +24,8 @@ Box home(const Options& options) {
 /// Waves in a filled box, with a source that differs from step to step.
 class Tank {
  public:
-  Tank(const Options& options, float damping)
+  /// The sponge has the last quarter of each line, or only the cell that `damage` strikes.
+  Tank(const Options& options, float damping, bool is_one_cell = false)
       : run(MPI_COMM_WORLD, options),
         box_(home(options)),
         fft_(run, {kGrid, {1, 1, 1}, box_}),
@@ -42,14 +43,17 @@ class Tank {
     solver.sources = [](std::int64_t n) {
       return std::vector{std::sin(0.9 * static_cast<double>(n))};
     };
-    solver.advance = [this, damping](auto amplitudes) {
+    solver.advance = [this, damping, is_one_cell](auto amplitudes) {
       ++calls;
       laplacian_.apply(u_, force_);
-      v_[3] += static_cast<float>(amplitudes[0]);
-      v_[4] -= static_cast<float>(amplitudes[0]);
+      const auto source = static_cast<float>(amplitudes[0]);
       for (std::size_t i = 0; i < u_.size(); ++i) {
-        v_[i] = (1 - (i % 32 >= 24 ? damping : 0)) * v_[i] + kSpeed2 * force_[i];
+        float push = i == 3 ? source : i == 4 ? -source : 0;
+        if (is_one_cell ? i == 60 : i % 32 >= 24) push -= damping * v_[i];
+        const double before = v_[i];
+        v_[i] += push + kSpeed2 * force_[i];
         u_[i] += v_[i];
+        net_input_ += (before + v_[i]) * push / kSpeed2;
       }
       v_[60] += std::exchange(damage, 0);
     };
@@ -65,6 +69,10 @@ class Tank {
   /// What `damage` on each rank puts the present state off by a tolerance.
   [[nodiscard]] float one_tolerance() const {
     return static_cast<float>(1e-3 * std::sqrt(total(solver.energy()) * kSpeed2 / total(1)));
+  }
+
+  void give_net_input() {
+    solver.report = [this] { return Energy{solver.energy(), std::exchange(net_input_, 0)}; };
   }
 
   Statistics solve() {
@@ -86,6 +94,7 @@ class Tank {
   std::vector<float> u_;
   std::vector<float> v_;
   std::vector<float> force_;
+  double net_input_ = 0;
 };
 
 Options long_budget(const Folder* folder = nullptr) { return lossy_for(5000, folder); }
@@ -104,6 +113,18 @@ TEST(Strides, DamageIsSeenAtEachPlace) {
 TEST(Strides, DamageIsSeenInAStrongSponge) {
   for (const std::int64_t step : {200, 201, 202, 203}) {
     Tank tank(long_budget(), 0.9F);
+    tank.solver.after_step = [&, left = 2 * tank.one_tolerance()](std::int64_t done) mutable {
+      if (done == step) tank.damage = std::exchange(left, 0);
+    };
+    EXPECT_GT(tank.solve().steps_given_up, 0) << step;
+  }
+}
+
+// Such a sponge takes far less than a thousandth of a probe's energy.
+TEST(Strides, DamageIsSeenInASpongeOfOneCell) {
+  for (const std::int64_t step : {200, 201, 202, 203}) {
+    Tank tank(long_budget(), 0.9F, true);
+    tank.give_net_input();
     tank.solver.after_step = [&, left = 2 * tank.one_tolerance()](std::int64_t done) mutable {
       if (done == step) tank.damage = std::exchange(left, 0);
     };

@@ -144,6 +144,25 @@ TEST(Policy, NeverDropsAHistoryOnAStarvedLink) {
   EXPECT_LT(simulation.run(world, 3000), 1.01 * world.best_s());
 }
 
+TEST(Policy, SpendsLittleOnDearTimingsAmongScatteringStepsOnAStarvedLink) {
+  constexpr double kTimingS = 5;
+  const World world{.latency_s = 0.5};
+  Policy policy(world.link_s_per_byte(), kTimingS);
+  double stepped_s = 0;
+  double timed_s = 0;
+  for (int round = 0; round < 200; ++round) {
+    Observation seen = world.step(kFull);
+    if (round % 2 == 1) seen.step_s *= 2;
+    stepped_s += static_cast<double>(1 + policy.rounds_to_skip()) * kRoundSteps * seen.step_s;
+    std::optional<LinkTiming> link;
+    if (policy.wants_link_timed(seen)) link = {world.link_s_per_byte(), kTimingS};
+    timed_s += link ? kTimingS : 0;
+    ASSERT_LT(timed_s, 0.025 * stepped_s) << round;
+    policy.observe(seen, link);
+  }
+  EXPECT_GT(timed_s, 0);
+}
+
 TEST(Policy, IsNotPutOffByExactStepsOrByAHistoryThatIsStillCold) {
   const World world{25};
   Policy policy(world.link_s_per_byte());

@@ -21,6 +21,8 @@ class LinkTimer {
   LinkTiming time();
   /// The better of two timings, for when there are no steps yet to show up a hiccup.
   [[nodiscard]] double first_seconds_per_byte() const { return first_s_per_byte_; }
+  /// What `time` takes if it need not grow its size.
+  [[nodiscard]] double usual_cost_s() const;
   /// The time that one message may take between machines.
   [[nodiscard]] double latency_s() const { return latency_s_; }
 

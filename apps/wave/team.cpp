@@ -16,7 +16,6 @@
 
 #include "sbx/launcher.hpp"
 #include "sbx/run.hpp"
-#include "seal.hpp"
 
 namespace wave {
 namespace {
@@ -91,7 +90,8 @@ std::uint64_t checksum(std::span<const std::byte> bytes) {
 }
 
 void require_whole(std::span<const std::byte> bytes, std::uint64_t sent) {
-  require_undamaged(checksum(bytes) == sent);
+  if (checksum(bytes) != sent)
+    throw sbx::Error(sbx::Exit::halted, "a message was damaged on its way; check the network");
 }
 
 template <class Items>

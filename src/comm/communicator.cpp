@@ -265,17 +265,38 @@ Reduction::operator Request() && {
 void Reduction::wait() && {
   for (std::size_t done = 0; done == 0 || done < values_.size(); done += kSliceBytes) {
     const auto slice = values_.subspan(done, std::min(values_.size() - done, kSliceBytes));
-    Sealed sealed = seal(slice, type_, op_);
-    const auto combine = [&](std::span<const std::byte> from, std::span<std::byte> into) {
-      check(MPI_Reduce_local(from.data(), into.data(), to_count(into.size() / kCellBytes),
-                             sealed.cell, sealed.op),
+    together({{*comm_, slice, type_, op_}});
+  }
+}
+
+void Reduction::together(std::initializer_list<Reduction> all) {
+  std::vector<Sealed> parts;
+  TreePass::Bytes cells;
+  for (const Reduction& each : all) {
+    const auto bytes =
+        std::move(parts.emplace_back(seal(each.values_, each.type_, each.op_)).bytes);
+    cells.insert(cells.end(), bytes.begin(), bytes.end());
+  }
+  const auto combine = [&](std::size_t offset, std::span<const std::byte> from,
+                           std::span<std::byte> into) {
+    for (std::size_t end = 0; const Sealed& part : parts) {
+      const std::size_t first = std::max(offset, std::exchange(end, end + part.cells * kCellBytes));
+      const std::size_t last = std::min(end, offset + into.size());
+      if (first >= last) continue;
+      check(MPI_Reduce_local(&from[first - offset], &into[first - offset],
+                             to_count((last - first) / kCellBytes), part.cell, part.op),
             "MPI_Reduce_local");
-    };
-    const Tree& tree = comm_->shared_->trees->for_bytes(sealed.bytes.size());
-    const auto reduce = [&](int tag) {
-      return TreePass(*comm_, tree, tag).reduce(std::move(sealed.bytes), combine);
-    };
-    unseal(comm_->with_next_tag(reduce), slice);
+    }
+  };
+  const Communicator& comm = *all.begin()->comm_;
+  const Tree& tree = comm.shared_->trees->for_bytes(cells.size());
+  cells = comm.with_next_tag(
+      [&](int tag) { return TreePass(comm, tree, tag).reduce(std::move(cells), combine); });
+  std::span<const std::byte> rest = cells;
+  for (auto part = parts.begin(); const Reduction& each : all) {
+    const std::size_t bytes = part++->cells * kCellBytes;
+    unseal(rest.first(bytes), each.values_);
+    rest = rest.subspan(bytes);
   }
 }
 

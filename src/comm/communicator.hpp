@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <initializer_list>
 #include <memory>
 #include <optional>
 #include <span>
@@ -62,6 +63,8 @@ class [[nodiscard]] Reduction {
 
   /// At once, along sbx's own tree, which has few hops.
   void wait() &&;
+  /// The same for several on one communicator, in the time of one.
+  static void together(std::initializer_list<Reduction> all);
   /// In the background. That is MPI's, which also moves while a rank is in the client's MPI calls.
   /// The values change only when the request is seen done; until then it may be dropped.
   operator Request() &&;  // NOLINT(*-explicit-constructor,*-explicit-conversions)

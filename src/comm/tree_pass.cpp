@@ -74,7 +74,7 @@ bool TreePass::advance() {
     if (!std::ranges::all_of(due, &Request::test)) break;
     const auto subtotal = chunk(kSubtotal, gathered_);
     for (std::size_t i = 0; i < children; ++i)
-      combine_(chunk(kFirstChild + i, gathered_), subtotal);
+      combine_(gathered_ * chunk_bytes_, chunk(kFirstChild + i, gathered_), subtotal);
     if (source_) {
       sends_.push_back(comm_->send(subtotal, *source_, tag_));
     } else {

@@ -20,7 +20,8 @@ inline constexpr std::size_t kShortBytes = 4000;
 class TreePass {
  public:
   using Bytes = std::vector<std::byte>;
-  using Combine = std::function<void(std::span<const std::byte> from, std::span<std::byte> into)>;
+  using Combine = std::function<void(std::size_t offset, std::span<const std::byte> from,
+                                     std::span<std::byte> into)>;
 
   TreePass(const Communicator& comm, const Tree& tree, int tag)
       : comm_(&comm), tree_(&tree), tag_(tag) {}

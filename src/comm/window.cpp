@@ -14,6 +14,7 @@ namespace sbx::comm {
 namespace {
 
 constexpr std::int64_t kHugePage = 2 << 20;
+constexpr int kTag = 255;
 
 std::int64_t round_up(std::int64_t n, std::int64_t unit) { return (n + unit - 1) / unit * unit; }
 
@@ -38,22 +39,43 @@ std::shared_ptr<std::byte> attach(int id, std::size_t bytes) {
   return {mapping, place};
 }
 
+template <class T>
+void send(const Communicator& comm, std::span<T> values, int mate) {
+  comm.send(std::as_bytes(values), mate, kTag).wait();
+}
+
+template <class T>
+void receive(const Communicator& comm, std::span<T> values, int mate) {
+  comm.receive(std::as_writable_bytes(values), mate, kTag).wait();
+}
+
+template <class T>
+void from_first(const Communicator& comm, std::span<const int> mates, std::span<T> values) {
+  if (comm.rank() != mates.front()) return receive(comm, values, mates.front());
+  for (const int mate : mates.subspan(1)) send(comm, values, mate);
+}
+
 }  // namespace
 
 std::optional<Window> Window::make(const Communicator& comm, std::span<const int> mates,
                                    std::int64_t own_bytes) {
-  const auto sizes = comm.all_gather(round_up(own_bytes, sysconf(_SC_PAGESIZE)));
+  const std::int64_t own_size = round_up(own_bytes, sysconf(_SC_PAGESIZE));
+  const bool is_first = comm.rank() == mates.front();
+  std::vector<std::int64_t> sizes(mates.size(), own_size);
+  if (!is_first) send(comm, std::span(&own_size, 1), mates.front());
+  for (std::size_t i = 1; is_first && i < mates.size(); ++i)
+    receive(comm, std::span(&sizes[i], 1), mates[i]);
+  from_first(comm, mates, std::span(sizes));
   std::size_t parts_bytes = 0;
   std::size_t own_offset = 0;
-  for (const int mate : mates) {
-    if (mate == comm.rank()) own_offset = parts_bytes;
-    parts_bytes += sizes[mate];
+  for (std::size_t i = 0; i < mates.size(); ++i) {
+    if (mates[i] == comm.rank()) own_offset = parts_bytes;
+    parts_bytes += sizes[i];
   }
   Window window;
   auto& segment = window.segment_;
   Offer offer;
   const std::size_t bytes = parts_bytes + sizeof(offer.stamp);
-  const bool is_first = comm.rank() == mates.front();
   if (is_first) {
     std::random_device device;
     offer.stamp = std::uniform_int_distribution<std::uint64_t>(1)(device);
@@ -63,13 +85,13 @@ std::optional<Window> Window::make(const Communicator& comm, std::span<const int
     offer.id = id;
     if (segment) std::memcpy(segment.get() + parts_bytes, &offer.stamp, sizeof(offer.stamp));
   }
-  offer = comm.all_gather(offer)[mates.front()];
+  from_first(comm, mates, std::span(&offer, 1));
   if (!is_first) segment = attach(static_cast<int>(offer.id), bytes);
   const bool serves =
       segment && std::memcmp(segment.get() + parts_bytes, &offer.stamp, sizeof(offer.stamp)) == 0;
   if (serves) {
     window.all_ = {segment.get(), parts_bytes};
-    window.own_ = window.all_.subspan(own_offset, sizes[comm.rank()]);
+    window.own_ = window.all_.subspan(own_offset, own_size);
     window.commit_own();
   }
   return comm.all(serves) ? std::optional(std::move(window)) : std::nullopt;

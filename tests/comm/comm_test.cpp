@@ -22,6 +22,21 @@ TEST(Communicator, CollectivesAgree) {
   EXPECT_EQ(mine, std::vector(2, std::byte{2}));
 }
 
+TEST(Communicator, ReductionsOfSeveralKindsTravelTogether) {
+  const Communicator comm(MPI_COMM_WORLD);
+  std::vector<int> many(20'001, comm.rank());
+  std::vector<double> none;
+  std::vector<double> more(5'000, comm.rank());
+  std::uint64_t bits = 1U << comm.rank();
+  Reduction::together({comm.start_all_reduce(std::span(many), MPI_SUM),
+                       comm.start_all_reduce(std::span(none), MPI_MIN),
+                       comm.start_all_reduce(std::span(more), MPI_MAX),
+                       comm.start_all_reduce(std::span(&bits, 1), MPI_BXOR)});
+  EXPECT_EQ(many, std::vector(20'001, 6));
+  EXPECT_EQ(more, std::vector(5'000, 3.0));
+  EXPECT_EQ(bits, 15);
+}
+
 TEST(Communicator, AGatherBringsPartsOfAnyLengthToAnyRoot) {
   const Communicator comm(MPI_COMM_WORLD);
   const auto part_of = [](int rank) {

@@ -79,7 +79,7 @@ std::string read_alike(const Team& team, const fs::path& path) {
   return text;
 }
 
-/// Parsing takes some 35 times a list's size in memory, so only the root parses the receivers.
+/// Parsing takes some 35 times a list's size in memory, so only the root parses the long ones.
 Settings parse_once(const Team& team, const std::string& text, const fs::path& path,
                     const std::vector<std::string>& overrides) {
   Settings settings;
@@ -95,6 +95,7 @@ Settings parse_once(const Team& team, const std::string& text, const fs::path& p
   rest = team.broadcast(std::move(rest));
   if (!team.is_root()) settings = parse_settings(rest, path, {});
   settings.dt_label = team.broadcast(settings.dt_label);
+  settings.problem.sources = team.broadcast(std::move(settings.problem.sources));
   settings.problem.receivers = team.broadcast(std::move(settings.problem.receivers));
   return settings;
 }

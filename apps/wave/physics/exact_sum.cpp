@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <span>
 #include <utility>
-
-#include "seal.hpp"
 
 namespace wave {
 
@@ -39,29 +38,22 @@ void ExactSum::carry() {
   }
 }
 
-void ExactSum::start() {
-  digits_.back() = linear_seal(std::span(digits_).first(kDigits + 1));
-  MPI_Iallreduce(MPI_IN_PLACE, digits_.data(), kDigits + 2, MPI_UINT64_T, MPI_SUM, comm_,
-                 &request_);
+void ExactSum::add_ranks() {
+  auto words = std::bit_cast<std::array<std::uint64_t, kDigits + 1>>(digits_);
+  team_.sum_each(words);
+  digits_ = std::bit_cast<decltype(digits_)>(words);
 }
 
 double ExactSum::finish() {
-  wait();
+  add_ranks();
   return take();
 }
 
 double ExactSum::total() {
   carry();
-  start();
-  wait();
+  add_ranks();
   carry();
   return take();
-}
-
-void ExactSum::wait() {
-  // NOLINTNEXTLINE(clang-analyzer-optin.mpi.MPI-Checker): `start` makes the request.
-  MPI_Wait(&request_, MPI_STATUS_IGNORE);
-  require_undamaged(digits_.back() == linear_seal(std::span(digits_).first(kDigits + 1)));
 }
 
 double ExactSum::take() {

@@ -1,45 +1,42 @@
 // A sum over all ranks whose bits do not depend on how its terms are dealt out. It adds them as
-// integers, wide enough for any `double`, so one reduction does it, and that need not block.
+// integers, wide enough for any `double`, so one reduction does it.
 #pragma once
-
-#include <mpi.h>
 
 #include <array>
 #include <cstdint>
+
+#include "team.hpp"
 
 namespace wave {
 
 class ExactSum {
  public:
-  explicit ExactSum(MPI_Comm comm) : comm_(comm) {}
+  explicit ExactSum(const Team& team) : team_(team) {}
   ExactSum(const ExactSum&) = delete;
   ExactSum& operator=(const ExactSum&) = delete;
   ~ExactSum() = default;
 
   /// At most 2^31 terms on all ranks together have a sure sum.
   void add(double term);
-  /// Collective. It moves on in any call of MPI.
-  void start();
-  /// Waits for the sum, and begins a new one. It is NaN if any term was not finite.
+  /// Collective. Gives the sum, and begins a new one. It is NaN if any term was not finite.
   double finish();
-  /// As those two, for up to 2^31 terms on each rank. Its last bit may differ from theirs.
+  /// The same for up to 2^31 terms on each rank. Its last bit may differ.
   double total();
   /// Begins a new sum.
   void clear() { digits_ = {}; }
 
  private:
   void carry();
-  void wait();
+  void add_ranks();
   double take();
 
   static constexpr int kDigitBits = 32;
   static constexpr int kLeastExponent = -1152;
   static constexpr int kDigits = 70;
 
-  MPI_Comm comm_;
-  MPI_Request request_ = MPI_REQUEST_NULL;
-  /// After the digits come a count of the terms that are not finite, and a seal.
-  std::array<std::int64_t, kDigits + 2> digits_{};
+  const Team& team_;
+  /// After the digits comes a count of the terms that are not finite.
+  std::array<std::int64_t, kDigits + 1> digits_{};
 };
 
 }  // namespace wave

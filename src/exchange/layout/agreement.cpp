@@ -175,10 +175,8 @@ Agreed agree_on(const comm::Communicator& comm, const Layout& layout, int value_
   }
   std::array<std::int64_t, 5> most{agreed.grid[0], agreed.grid[1], agreed.grid[2], agreed.most_sent,
                                    complaints};
-  // Side by side, the two take the time of one.
-  comm::Request balancing = comm.start_all_reduce(std::span(&balance, 1), MPI_BXOR);
-  comm.start_all_reduce(std::span<std::int64_t>(most), MPI_MAX).wait();
-  balancing.wait();
+  comm::Reduction::together({comm.start_all_reduce(std::span(&balance, 1), MPI_BXOR),
+                             comm.start_all_reduce(std::span<std::int64_t>(most), MPI_MAX)});
   if (most.back() > 0) comm.refuse_together(complaint);
   if (balance != 0) {
     const int misled = first_misled_rank(comm, mine, value_bytes);

@@ -16,39 +16,58 @@ import threading
 import time
 from pathlib import Path
 
-LATE_STEPS = 100
-PACKED = ("log", "exit", "samples.jsonl", "late-stages.json", "store/events.jsonl", "history/*")
-RESULTS = ("out/summary.json", "out/energy.csv", "out/traces.npy")
+from bench.machines.counters import Counters
+
+SAMPLE_S = 0.5
+MOST_STEPS = 400
+PACKED = ("log", "exit", "counters.json", "steps.json", "events.jsonl")
+FOR_THE_CHECKER = ("history/*", "store/events.jsonl")
+RESULTS = ("out/summary.json", "out/energy.csv", "out/traces.npy", "store/events.jsonl")
+LONG_EVENTS = ("progress", "traces_audited", "machines_timed")
 
 
-def sample(folder: Path, sbx: str | None, done: threading.Event) -> None:
-    """The cores' ticks by kind, and with `sbx` the node's status."""
-    with open(folder / "samples.jsonl", "w", buffering=1) as samples:
-        while not done.wait(1 if sbx else 5):
-            with open("/proc/stat") as stat:
-                ticks = [int(word) for word in stat.readline().split()[1:9]]
-            seen = {"time": round(time.time(), 2), "ticks": ticks}
-            if sbx:
-                status = subprocess.run([sbx, "status", folder / "store", "--json"],
-                                        capture_output=True)
-                for node in json.loads(status.stdout) if status.returncode == 0 else []:
-                    seen |= {key: node.get(key) for key in ("state", "incarnation", "step")}
-            print(json.dumps(seen), file=samples)
+def sample(program: str, done: threading.Event, changes: dict[str, list[int]]) -> None:
+    """Differences pack far better than the counts do. Those of the time sum to the true time."""
+    counters = Counters(program)
+    last = counters.read() | {"time": 0}
+    while not done.wait(SAMPLE_S):
+        now = counters.read()
+        for name, count in now.items():
+            changes.setdefault(name, []).append(count - last[name])
+        last = now
 
 
-def late_stages(folder: Path) -> dict[str, dict[str, list[int]]]:
-    """By rank and column, with times in units of 0.1 ms. The last step has the output in it."""
-    ranks = {}
-    for file in folder.glob("stages/stages-*.csv"):
-        rows = list(csv.DictReader(file.read_text().splitlines()))[-LATE_STEPS - 1:-1]
-        if rows:
-            names = list(rows[0])
-            scales = {"step": 1.0, "bytes_raw": 1e-3, "bytes_sent": 1e-3}
-            scales |= dict.fromkeys(names[names.index("bytes_sent") + 1:], 1e4)
-            ranks[file.stem.removeprefix("stages-")] = {
-                name: [round(scale * float(row[name])) for row in rows]
-                for name, scale in scales.items()}
-    return ranks
+def last_steps(folder: Path) -> dict[str, list[int]]:
+    """The newest start's last steps, summed over the machine's ranks, in ms and kB.
+
+    `time_s` and `cpu_s` become differences. Ranks that only an earlier start had are left out.
+    """
+    files = [list(csv.DictReader(file.read_text().split("\n")[:-1]))
+             for file in folder.glob("stages/stages-*.csv")]
+    newest = max((float(rows[0]["time_s"]) for rows in files if rows), default=0)
+    ranks = [rows for rows in files if rows and float(rows[-1]["time_s"]) >= newest]
+    steps = list(zip(*ranks))[-MOST_STEPS:]
+    if not steps:
+        return {}
+
+    def column(name: str, scale: float) -> list[int]:
+        return [round(scale * sum(float(row[name]) for row in rows)) for rows in steps]
+
+    scales = {"step": 1 / len(ranks), "time_s": 1e3 / len(ranks), "bytes_raw": 1e-3,
+              "bytes_sent": 1e-3}
+    columns = {name: column(name, scales.get(name, 1e3)) for name in ranks[0][0]
+               if name != "machine"}
+    for name in "time_s", "cpu_s":
+        columns[name] = [now - last for last, now in zip([0, *columns[name]], columns[name])]
+    return columns | {"ranks": [len(ranks)] * len(steps)}
+
+
+def short_events(folder: Path) -> str:
+    lines = (line for file in folder.glob("store/events.jsonl")
+             for line in file.read_text().split("\n")[:-1])
+    return "".join(json.dumps({"time": round(event["time"], 2),
+                               **{key: event[key] for key in ("event", "step", "incarnation")}})
+                   + "\n" for event in map(json.loads, lines) if event["event"] not in LONG_EVENTS)
 
 
 def pack(folder: Path, patterns: tuple[str, ...], archive: Path) -> None:
@@ -60,8 +79,6 @@ def pack(folder: Path, patterns: tuple[str, ...], archive: Path) -> None:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--watch", action="store_true",
-                        help="note the step in every second; give it to a few machines")
     parser.add_argument("folder", type=Path)
     parser.add_argument("record", type=Path, help="the results go beside it, where there are any")
     parser.add_argument("command", nargs=argparse.REMAINDER)
@@ -70,8 +87,9 @@ def main() -> int:
     folder.mkdir(parents=True)
 
     done = threading.Event()
-    sampler = threading.Thread(target=sample, daemon=True,
-                               args=(folder, given.command[0] if given.watch else None, done))
+    changes: dict[str, list[int]] = {}
+    program = given.command[given.command.index("--") + 1]
+    sampler = threading.Thread(target=sample, daemon=True, args=(program, done, changes))
     sampler.start()
     with open(folder / "log", "w", buffering=1) as log, subprocess.Popen(
             given.command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace",
@@ -79,14 +97,17 @@ def main() -> int:
         log.write(f"{time.time():.2f} begun\n")
         for line in node.stdout or ():
             log.write(f"{time.time():.2f} {line}")
+        log.write(f"{time.time():.2f} ended\n")
     done.set()
     sampler.join()
 
     (folder / "exit").write_text(f"{node.returncode}\n")
-    (folder / "late-stages.json").write_text(json.dumps(late_stages(folder)))
+    (folder / "counters.json").write_text(json.dumps(changes))
+    (folder / "steps.json").write_text(json.dumps(last_steps(folder)))
+    (folder / "events.jsonl").write_text(short_events(folder))
     if (folder / RESULTS[0]).exists():
         pack(folder, RESULTS, given.record.with_name(f"results-{given.record.name}"))
-    pack(folder, PACKED, given.record)
+    pack(folder, PACKED + (FOR_THE_CHECKER if (folder / "history").exists() else ()), given.record)
     return node.returncode
 
 

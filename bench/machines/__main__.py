@@ -1,4 +1,4 @@
-"""Reads the records of one run: its answer, its late step, its stages and its restarts.
+"""Reads the records of one run: its answer, its late step, its stages and its phases.
 
     python3 -m bench.machines GATHERED RECORD.tar.xz UNPACKED --reference SMALL
 
@@ -10,14 +10,16 @@ import json
 import sys
 import tarfile
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 
 from bench import scaling
+from bench.accuracy import Array
+from bench.machines import phases
 from bench.roofline.records import WAITS
 from bench.table import as_markdown
 
+LATE_STEPS = 100
 MILESTONES = ("run_started", "restored", "checked", "checkpoint_begun", "checkpoint_saved",
               "machine_slow", "judged", "run_finished")
 
@@ -28,59 +30,38 @@ def unpack(gathered: Path, name: str, into: Path) -> None:
             tar.extractall(into / archive.parent.name)
 
 
-def json_lines(file: Path) -> list[dict[str, Any]]:
-    return [json.loads(line) for line in file.read_text().split("\n")[:-1]]
-
-
 def timeline(folder: Path) -> list[str]:
-    """Each event and each message once, and when each start was first seen to have stepped."""
+    """Each event and each message once."""
     first: dict[str, float] = {}
-    resumed_at: dict[int, int] = {}
 
     def note(text: str, when: float) -> None:
         first[text] = min(first.get(text, when), when)
 
-    for event in (e for file in folder.glob("*/store/events.jsonl") for e in json_lines(file)):
+    for event in (e for file in folder.glob("*/events.jsonl") for e in phases.json_lines(file)):
         if event["event"] in MILESTONES:
-            note(f"start {event['incarnation']}: {event['event']} at step {event['step']} "
-                 f"{event.get('reason', '')}", event["time"])
-        if event["event"] == "run_started":
-            resumed_at[event["incarnation"]] = event["step"]
+            note(f"start {event['incarnation']}: {event['event']} at step {event['step']}",
+                 event["time"])
     for line in (line for file in folder.glob("*/log") for line in file.read_text().splitlines()):
         when, _, text = line.partition(" ")
         note(text, float(when))
-    for seen in (s for file in folder.glob("*/samples.jsonl") for s in json_lines(file)):
-        start = seen.get("incarnation")
-        begun = f"start {start}: run_started at step {resumed_at.get(start or 0)} "
-        if (start in resumed_at and seen["state"] == "running" and seen["time"] > first[begun]
-                and (seen["step"] or 0) > resumed_at[start]):
-            note(f"start {start}: has taken a step", seen["time"])
     zero = first["begun"]
     return [f"began at {zero:.1f}", *(f"{first[text] - zero:7.1f} {text}"
                                       for text in sorted(first, key=first.__getitem__))]
 
 
-def stage_tables(folder: Path, last_step: int, rate_mb_s: float) -> list[str]:
+def stage_table(steps: dict[str, Array], rate_mb_s: float) -> str:
     """Ranks that share a core also count each other's turns, so their sum is an upper limit."""
-    by_machine = []
-    for file in folder.glob("*/late-stages.json"):
-        ranks = [rank for rank in json.loads(file.read_text()).values()
-                 if rank["step"][-1] >= last_step - 2]
-        if ranks:
-            by_machine.append({name: np.mean(np.sum([rank[name] for rank in ranks], axis=0))
-                               for name in ranks[0] if name != "step"})
-    if not by_machine:
-        return []
-    columns = {name: np.array([seen[name] for seen in by_machine]) for name in by_machine[0]}
-    links = {f"{name} on the link": columns.pop(name) / rate_mb_s
-             for name in ("bytes_sent", "bytes_raw")}
-    times = {name: column / 10 for name, column in columns.items() if column.any()}
+    columns = {name: column[:, -LATE_STEPS - 1:-1].mean(axis=1) for name, column in steps.items()
+               if name not in ("step", "time_s", "ranks")}
+    others = {"CPU time": columns.pop("cpu_s")} | {
+        f"{name} on the link": columns.pop(name) / rate_mb_s for name in ("bytes_sent", "bytes_raw")}
+    times = {name: column for name, column in columns.items() if column.any()}
     own = np.sum([column for name, column in times.items() if name not in WAITS], axis=0)
-    return [as_markdown([
+    return as_markdown([
         [f"ms a step, summed over the ranks of each of {len(own)} machines", "Least", "Median",
          "Most"],
         *([name, *(f"{ms:.1f}" for ms in np.quantile(column, [0, 0.5, 1]))]
-          for name, column in (times | {"**Work and transport**": own} | links).items())])]
+          for name, column in (times | {"**Work and transport**": own} | others).items())])
 
 
 def main() -> int:
@@ -91,6 +72,8 @@ def main() -> int:
     parser.add_argument("unpacked", type=Path)
     parser.add_argument("--reference", type=Path, required=True, help="as for bench.scaling check")
     parser.add_argument("--rate", type=float, default=25, help="MB/s a machine")
+    parser.add_argument("--faults", type=float, nargs="*", default=[], metavar="TIME",
+                        help="when you caused each, in seconds since 1970")
     given = parser.parse_args()
     folder = given.unpacked
     unpack(given.gathered, given.record, folder)
@@ -106,7 +89,9 @@ def main() -> int:
                                      "checks_s", "finish_s", "stepping_rss_bytes")})
     print(f"last quarter, ms a step: mean {late.mean():.0f}, median {np.median(late):.0f},",
           f"p99 {np.quantile(late, 0.99):.0f}, most {late.max():.0f}")
-    print(*stage_tables(folder, run["steps"], given.rate), sep="\n\n")
+    machines = phases.Machines(folder, given.rate)
+    print(stage_table(machines.steps, given.rate), *phases.tables(machines, given.faults),
+          sep="\n\n")
     errors, limits = scaling.check(outs[0], given.reference), scaling.limits(outs[0])
     print("errors over their limits:",
           ", ".join(f"{name} {errors[name] / limit:.3f}" for name, limit in limits.items()))

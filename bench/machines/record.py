@@ -63,7 +63,7 @@ def last_steps(folder: Path) -> dict[str, list[int]]:
 
 
 def short_events(folder: Path) -> str:
-    lines = (line for file in folder.glob("store/events.jsonl")
+    lines = (line for file in folder.glob("store/**/events.jsonl")
              for line in file.read_text().split("\n")[:-1])
     return "".join(json.dumps({"time": round(event["time"], 2),
                                **{key: event[key] for key in ("event", "step", "incarnation")}})

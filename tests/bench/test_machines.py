@@ -4,7 +4,12 @@ import subprocess
 import sys
 from pathlib import Path
 
-from bench.machines.__main__ import stage_tables
+import numpy as np
+
+from bench.machines.__main__ import stage_table
+from bench.machines.counters import TICKS
+from bench.machines.phases import Machines, Phase, phase_table
+from bench.machines.record import last_steps
 from bench.rig import BUILD
 from bench.scaling import box
 
@@ -12,6 +17,10 @@ from bench.scaling import box
 def module(*words: object) -> "subprocess.CompletedProcess[str]":
     return subprocess.run([sys.executable, "-m", *map(str, words)], cwd=Path(__file__).parents[2],
                           stdout=subprocess.PIPE, text=True)
+
+
+def cells(table: str) -> list[list[str]]:
+    return [[cell.strip() for cell in line.strip("|").split("|")] for line in table.splitlines()]
 
 
 def test_a_record_gives_the_run_s_history_and_judges_its_answer(tmp_path: Path) -> None:
@@ -26,19 +35,39 @@ def test_a_record_gives_the_run_s_history_and_judges_its_answer(tmp_path: Path) 
         read = module("bench.machines", tmp_path / "gathered", f"{name}.tar.xz",
                       tmp_path / f"{name}-unpacked", "--reference", tmp_path / "right/out")
         assert "finished 100 steps" in read.stdout and "errors over their limits" in read.stdout
+        assert "Late plain steps" in read.stdout
         assert read.returncode == (name == "wrong")
 
 
-def test_the_stages_leave_out_the_ranks_of_earlier_starts(tmp_path: Path) -> None:
-    def rank(last_step: int, work: int) -> dict[str, list[int]]:
-        return {"step": [last_step], "bytes_raw": [5000], "bytes_sent": [500], "encode": [work],
-                "wait": [1000 - work]}
-
-    for machine, work in enumerate([100, 200, 600]):
-        (tmp_path / str(machine)).mkdir()
-        (tmp_path / f"{machine}/late-stages.json").write_text(
-            json.dumps({"0": rank(399, work), "1": rank(399, 50), "7": rank(120, 900)}))
-    [table] = stage_tables(tmp_path, last_step=400, rate_mb_s=25)
-    rows = [[cell.strip() for cell in line.strip("|").split("|")] for line in table.splitlines()]
-    assert ["**Work and transport**", "15.0", "25.0", "65.0"] in rows
+def test_the_steps_leave_out_the_ranks_of_earlier_starts(tmp_path: Path) -> None:
+    (tmp_path / "stages").mkdir()
+    for rank, start_s, encode_s in (0, 50, 0.01), (1, 50, 0.005), (7, 10, 0.09):
+        (tmp_path / f"stages/stages-{rank}.csv").write_text(
+            "step,machine,time_s,cpu_s,bytes_raw,bytes_sent,encode,wait\n" + "".join(
+                f"{step},a,{start_s + step},{step / 10},5000000,500000,{encode_s},0.5\n"
+                for step in (1, 2, 3)))
+    steps = {name: np.array([column]) for name, column in last_steps(tmp_path).items()}
+    assert steps["time_s"].tolist() == [[51000, 1000, 1000]]
+    rows = cells(stage_table(steps, rate_mb_s=25))
+    assert ["**Work and transport**", "15.0", "15.0", "15.0"] in rows
+    assert ["CPU time", "200.0", "200.0", "200.0"] in rows
     assert ["bytes_sent on the link", "40.0", "40.0", "40.0"] in rows
+
+
+def test_idle_time_is_put_down_to_its_cause(tmp_path: Path) -> None:
+    # In three seconds: nobody is busy; machine 0 computes; machine 1 fills its link.
+    for machine in 0, 1:
+        busy = [0, 0, 0, 50, 50, 0, 0, 0] if machine == 0 else [0] * 8
+        counters = dict.fromkeys((*TICKS, "received", "sent"), [0] * 8) | {
+            "time": [0] + [50] * 7, "user": busy, "ranks": busy, "idle": [50 - b for b in busy],
+            "sent": [0] * 5 + [12500 * machine] * 2 + [0]}
+        (tmp_path / str(machine)).mkdir()
+        (tmp_path / f"{machine}/counters.json").write_text(json.dumps(counters))
+        (tmp_path / f"{machine}/steps.json").write_text('{"step": [1], "time_s": [3000]}')
+    spans = [Phase(str(second), [(second, second + 1)], []) for second in range(3)]
+    head, _, *rows = cells(phase_table(Machines(tmp_path, rate_mb_s=25), spans))
+    shares = [{name: cell for name, cell in zip(head, row) if name.endswith("%") and cell != "0"}
+              for row in rows]
+    assert shares == [{"Waiting: round trips, %": "100"},
+                      {"Computing, %": "50", "Waiting: busier machines, %": "50"},
+                      {"Waiting: own link, %": "50", "Waiting: busier machines, %": "50"}]

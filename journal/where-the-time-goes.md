@@ -65,13 +65,16 @@ Six raw steps on the same machines took 13 to 25 s, unchecked, where their bytes
 
 1. **Set-up, checks and the restart are mostly busy,** so give them less to do. Each rank parses all 16,384 sources and makes their taps, the link is timed twice, and each step with whole blocks costs 10 s.
 2. **A loss costs 93 s, and 65 more for the ten steps after it.** With a loss every 210 s the run would hardly advance, so this is the worst gap.
-3. **Plain steps are all tail,** so spread the slow ones' work. A replay of these records gives the gains below. It takes a spare to be a median machine, and a quarter of a machine's time to be its hub's.
+3. **Plain steps are all tail,** so spread the slow ones' work. The restart had already given spares the seats of 14 slow machines. A replay of the records after it gives these further gains. It takes a spare to be a median machine, and a quarter of a machine's time to be its hub's.
 
 | Gain in the busiest machine's time, by timings that are | 15 s old | 60 s | 120 s |
 | --- | --- | --- | --- |
 | Swap the slowest 19 for spares | 1.17 | 1.16 | 1.09 |
 | Deal the hubs' work by speed, with no spares | 1.23 | 1.21 | 1.20 |
 | Both, with 15 spares | 1.27 | 1.22 | 1.21 |
+
+**We built neither.** Live swaps would gain less than the simulation's 1.3. Hubs could be dealt anew at each restart, but another deal changes the bits of a test step.
+The restart would then compare its solver the slow way, at about 100 steps, which is more than 1.2 wins back between two losses. It needs test steps that keep the even deal, and so two wirings of the star.
 
 A wrong turn: we first called idle time "round trips" unless 1% of the machines were full. That put 41% of a late step down to round trips, when one machine was the cause.
 

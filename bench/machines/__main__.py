@@ -53,8 +53,9 @@ def stage_table(steps: dict[str, Array], rate_mb_s: float) -> str:
     """Ranks that share a core also count each other's turns, so their sum is an upper limit."""
     columns = {name: column[:, -LATE_STEPS - 1:-1].mean(axis=1) for name, column in steps.items()
                if name not in ("step", "time_s", "ranks")}
-    others = {"CPU time": columns.pop("cpu_s")} | {
-        f"{name} on the link": columns.pop(name) / rate_mb_s for name in ("bytes_sent", "bytes_raw")}
+    others = {"CPU time": columns.pop("cpu_s")}
+    for name in "bytes_sent", "bytes_raw":
+        others[f"{name} on the link"] = columns.pop(name) / rate_mb_s
     times = {name: column for name, column in columns.items() if column.any()}
     own = np.sum([column for name, column in times.items() if name not in WAITS], axis=0)
     return as_markdown([

@@ -33,7 +33,7 @@ class Counters:
         """The user time of the program's processes, with that of those which have ended."""
         seeks = self.readings % SEEK_EVERY == 0
         self.readings += 1
-        processes = [name for name in os.listdir("/proc") if name.isdigit()] if seeks else self.ranks
+        processes = list(filter(str.isdigit, os.listdir("/proc"))) if seeks else self.ranks
         self.ranks = []
         for process in processes:
             with contextlib.suppress(OSError):

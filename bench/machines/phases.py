@@ -125,7 +125,7 @@ def phase_table(machines: Machines, phases: list[Phase]) -> str:
              *(f"{name}, %" for name in shares), "MB sent"]]
     for phase in phases:
         start = phase.spans[0][0]
-        most_done = [(start, np.quantile(phase.ends, 0.9))] if phase.ends else phase.spans
+        most_done = [(start, float(np.quantile(phase.ends, 0.9)))] if phase.ends else phase.spans
         slots, early = machines.within(phase.spans), machines.within(most_done)
         rows.append([phase.name, f"{phase.seconds:.0f}",
                      three(np.array(phase.ends) - start) if phase.ends else "", three(own @ slots),
@@ -153,5 +153,5 @@ def last_ones_table(machines: Machines, phase: Phase) -> str:
 
 def tables(machines: Machines, faults: list[float]) -> list[str]:
     phases = phases_of(machines, faults)
-    return [phase_table(machines, phases),
-            *(last_ones_table(machines, phase) for phase in phases if phase.name.startswith("Late"))]
+    late = [phase for phase in phases if phase.name.startswith("Late")]
+    return [phase_table(machines, phases), *(last_ones_table(machines, phase) for phase in late)]

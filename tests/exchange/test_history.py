@@ -115,6 +115,17 @@ def test_a_doctored_window_is_caught(rolling: list[Line]) -> None:
     assert "is missing from an exchange that finished" in findings("delivered", None)
 
 
+def test_the_rest_is_checked_without_a_lost_machine_s_record(rolling: list[Line]) -> None:
+    lost = next(line["file"] for line in rolling if line.get("rank") == 2)
+    rest = [line for line in rolling if line["file"] != lost]
+    verdict = judge(rest)
+    assert not verdict.violations and not verdict.counts["exchanges"]
+    assert verdict.counts["exchanges of some ranks"] >= 2 * STEPS
+    of_first = next(line for line in rest if line.get("rank") == 0 and line["sent"])
+    of_first["net"][16 * 4 // sum(RANKS)] += 1
+    assert "delivered what was not sent" in str(judge(rest).violations)
+
+
 @pytest.mark.parametrize("name", ["SBX_COMBINE", "SBX_HISTORY_VALUES"])
 def test_a_mistyped_switch_is_refused(tmp_path: Path, monkeypatch: pytest.MonkeyPatch,
                                       name: str) -> None:

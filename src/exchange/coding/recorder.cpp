@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
+#include <functional>
+#include <numeric>
 #include <utility>
 #include <vector>
 
@@ -89,11 +91,14 @@ void Recorder::withdraw(std::uint64_t plan) {
 
 void Recorder::write_window(const Window& window) {
   const auto& [last, exchanges, sent, delivered] = window;
+  std::array<std::uint64_t, Tally::kGroups> net{};
+  std::ranges::transform(sent.digests, delivered.digests, net.begin(), std::minus());
+  const auto sum = [](const auto& parts) { return std::reduce(parts.begin(), parts.end()); };
   write_line(fmt::format(
       R"({{"event":"finished","incarnation":{},"plan":{},"sequence":{},"exchanges":{},"rank":{},)"
-      R"("sent":{},"sent_digest":{},"delivered":{},"delivered_digest":{}}})",
-      last.incarnation, last.plan, last.sequence, exchanges, rank_, sent.frames, sent.digest,
-      delivered.frames, delivered.digest));
+      R"("sent":{},"sent_digest":{},"delivered":{},"delivered_digest":{},"net":[{}]}})",
+      last.incarnation, last.plan, last.sequence, exchanges, rank_, sent.frames, sum(sent.digests),
+      delivered.frames, sum(delivered.digests), fmt::join(net, ",")));
 }
 
 void Recorder::close_windows() {

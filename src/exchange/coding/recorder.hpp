@@ -2,6 +2,7 @@
 // promises. The format is in docs/formats/history.md.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -16,16 +17,20 @@ namespace sbx::exchange {
 
 /// The frames of one exchange in one direction. Sums over ranks agree for the two directions.
 struct Tally {
-  std::int64_t frames = 0;
-  std::uint64_t digest = 0;  ///< The sum of their checksums, modulo 2^64.
+  /// Of consecutive ranks. Those between two groups can be checked with no other group's records.
+  static constexpr int kGroups = 16;
 
-  void add(const Frame& frame) {
+  std::int64_t frames = 0;
+  /// The sums of their checksums, modulo 2^64, by the peer's group.
+  std::array<std::uint64_t, kGroups> digests{};
+
+  void add(const Frame& frame, std::int64_t peer, int ranks) {
     ++frames;
-    digest += frame.checksum;
+    digests.at(peer * kGroups / ranks) += frame.checksum;
   }
   void add(const Tally& other) {
     frames += other.frames;
-    digest += other.digest;
+    for (int group = 0; group < kGroups; ++group) digests.at(group) += other.digests.at(group);
   }
 };
 

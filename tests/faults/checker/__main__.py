@@ -41,7 +41,8 @@ def main() -> int:
     check_events(events, verdict, given.may_lose)
     check_blocks(find("incarnation*.jsonl"), events, verdict)
     verdict.require(named(events, "run_finished"), "record", "no event says that the run finished")
-    verdict.require(verdict.counts["exchanges"], "record", "no exchange has every rank's record")
+    verdict.require(verdict.counts["exchanges"] + verdict.counts["exchanges of some ranks"],
+                    "record", "no exchange has records from both ends")
     if given.stores and (saved := last_saved(events)):
         check_stores([path.parent for path in find("events.jsonl")], saved, verdict)
     if given.outputs:

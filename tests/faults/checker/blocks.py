@@ -3,7 +3,7 @@ import json
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -17,15 +17,17 @@ Record = dict[str, Any]
 
 FILE_NAME = re.compile(r"incarnation(\d+)-rank(\d+)-pid(\d+)\.jsonl")
 EXACT_CODINGS = ("plain", "raw", "lossless")
+GROUPS = 16
 
 
 @dataclass
 class Tally:
     """One window of exchanges over the ranks that finished it: sent minus delivered."""
 
-    ranks: int = 0
     frames: int = 0
     digest: int = 0
+    ranks: Counter[int] = field(default_factory=Counter)  # By group.
+    between: Counter[tuple[int, int]] = field(default_factory=Counter)  # Groups, the lower first.
 
 
 class Chunk(NamedTuple):
@@ -71,10 +73,14 @@ class Start:
     def check(self, files: dict[int, Path]) -> None:
         for rank, file in files.items():
             self._read(rank, file)
+        sizes = Counter(map(self._group, range(self.rank_count)))
         for (plan, sequence, length), tally in self.tallies.items():
-            whole = tally.ranks == self.rank_count
-            self.verdict.counts["exchanges" if whole else "exchanges not finished by all"] += length
-            self._require(not whole or (tally.frames == 0 and tally.digest % 2**64 == 0), 4,
+            lacking = set(sizes - tally.ranks)
+            pairs = [net for pair, net in tally.between.items() if lacking.isdisjoint(pair)]
+            self.verdict.counts["exchanges" if not lacking else "exchanges of some ranks" if pairs
+                                else "exchanges not finished by all"] += length
+            sums = pairs if lacking else [*pairs, tally.frames, tally.digest]
+            self._require(all(net % 2**64 == 0 for net in sums), 4,
                           f"exchange {sequence} of plan {plan} delivered what was not sent"
                           + (f", or one of the {length - 1} before it did" if length > 1 else ""))
         for key, sent in self.chunks["sent"].items():
@@ -86,6 +92,9 @@ class Start:
                               f"{_describe(key)} is missing from an exchange that finished")
         for key in self.chunks["delivered"].keys() - self.chunks["sent"].keys():
             self._require(key[2] not in files, 4, f"{_describe(key)} was never sent")
+
+    def _group(self, rank: int) -> int:
+        return rank * GROUPS // self.rank_count
 
     def _read(self, rank: int, file: Path) -> None:
         records = [record for record in _records(file) if record["event"] != "withdrawn"]
@@ -109,7 +118,11 @@ class Start:
                 continue
             last[plan] = sequence
             tally = self.tallies[plan, sequence, record["exchanges"]]
-            tally.ranks += 1
+            own = self._group(rank)
+            tally.ranks[own] += 1
+            for group, net in enumerate(record["net"]):
+                if net:
+                    tally.between[min(own, group), max(own, group)] += net
             tally.frames += record["sent"] - record["delivered"]
             tally.digest += record["sent_digest"] - record["delivered_digest"]
 

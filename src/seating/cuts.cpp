@@ -49,10 +49,12 @@ std::optional<Cuts> cuts_of(const Index3& grid, std::span<const Box> boxes,
                             std::span<const int> machine_of_rank) {
   std::map<int, Box> blocks;
   for (std::size_t rank = 0; rank < boxes.size(); ++rank) {
-    if (volume(boxes[rank].extent) == 0 || boxes[rank].extent[2] != grid[2]) return {};
+    if (volume(boxes[rank].extent) == 0) continue;
+    if (boxes[rank].extent[2] != grid[2]) return {};
     Box& block = blocks.try_emplace(machine_of_rank[rank], boxes[rank]).first->second;
     block = hull(block, boxes[rank]);
   }
+  if (std::ssize(blocks) != std::ranges::max(machine_of_rank) + 1) return {};
   Cuts cuts{.place = std::vector<int>(blocks.size())};
   for (const int axis : {0, 1}) {
     auto& thickness = cuts.thickness.at(axis);
@@ -69,6 +71,7 @@ std::optional<Cuts> cuts_of(const Index3& grid, std::span<const Box> boxes,
                             lines[{block.origin[axis], block.extent[axis]}];
     }
     for (std::size_t rank = 0; rank < boxes.size(); ++rank) {
+      if (volume(boxes[rank].extent) == 0) continue;
       const std::int64_t whole = blocks[machine_of_rank[rank]].extent[axis];
       cuts.least.at(axis) =
           std::max(cuts.least.at(axis), (whole - 1) / boxes[rank].extent[axis] + 1);
@@ -85,6 +88,7 @@ std::vector<Box> recut(std::span<const Box> boxes, std::span<const int> machine_
     const auto old_starts = starts_of(from.thickness.at(axis));
     const auto starts = starts_of(to.thickness.at(axis));
     for (std::size_t rank = 0; rank < boxes.size(); ++rank) {
+      if (volume(boxes[rank].extent) == 0) continue;
       const int old_line = from.line(machine_of_rank[rank], axis);
       const int line = to.line(machine_of_rank[rank], axis);
       const auto stretched = [&](std::int64_t plane) {

@@ -35,6 +35,7 @@ struct Cuts {
 };
 
 /// Nothing unless each machine's boxes fill one block of such a mesh, and are whole along z.
+/// Some of its ranks may have none.
 std::optional<Cuts> cuts_of(const Index3& grid, std::span<const Box> boxes,
                             std::span<const int> machine_of_rank);
 

@@ -46,6 +46,25 @@ TEST(FittedBoxes, HoldEachNodeOnceAndKeepAMachineInOneBlock) {
   EXPECT_EQ(recut(boxes, machines, even, even), boxes);
 }
 
+// As 4,096 ranks on 480 machines have.
+TEST(FittedBoxes, LeaveARankWithNoBoxAsItIs) {
+  auto [boxes, machines] = four_ranks_a_machine();
+  const Cuts even = cuts_of(kGrid, boxes, machines).value_or(Cuts{});
+  std::mt19937 random(1);
+  const Cuts cuts = fit(even, unequal_machines(random, 15, 1));
+  std::vector<Box> fitted = recut(boxes, machines, even, cuts);
+  for (const int machine : {7, 0}) {
+    boxes.insert(boxes.begin(), Box{});
+    fitted.insert(fitted.begin(), Box{});
+    machines.insert(machines.begin(), machine);
+  }
+  ASSERT_EQ(cuts_of(kGrid, boxes, machines), even);
+  EXPECT_EQ(recut(boxes, machines, even, cuts), fitted);
+
+  machines.front() = 15;
+  EXPECT_FALSE(cuts_of(kGrid, boxes, machines));
+}
+
 TEST(FittedBoxes, NeedAMeshOfMachines) {
   auto [boxes, machines] = four_ranks_a_machine();
   for (int rank = 0; rank < 60; ++rank) machines[rank] = rank / 4;

@@ -82,3 +82,15 @@ A wrong turn: we first called idle time "round trips" unless 1% of the machines 
 
 Signed shots can be checked for 700 steps at most. With `--shots layered` the signs vary only along z, so a column of 1 x 1 x 16 periods is an exact reference for any number of steps.
 Nothing that is coded sees the repeats along x and y, since only z is transformed before a block is sent. On 2 x 2 x 2 periods it sent 548 MB where signed shots sent 546.
+
+## Fitted boxes were off
+
+The run never cut its boxes by the machines' speeds, though that is our remedy for the tail. 4,096 ranks do not divide among 480 machines, so 256 ranks had no box, and one empty box turned the fitting off.
+It now passes over such ranks. In the replay, sorting the machines into 24 rows and making the slow rows thin gains 1.26, 1.21 and 1.20, as much as dealing the hubs would.
+
+## Rehearsals
+
+They ask two questions.
+
+1. On 128 machines: what have the tree of collectives, the cheaper checks and the new pacer gained, and what is next in a restart? One host has neither the round trips nor the tunnels.
+2. On just over 256, where a first packet can take seconds: does a long run with the large run's load come through each kind of fault, with the right answer and a history that the checker passes?

@@ -84,3 +84,22 @@ The campaign's `two_passes` scenarios now run at a tolerance of 1e-4, and are he
 `test_an_export_is_what_its_name_says` took `.sgy` and `.nc` as endings that are refused. Both are now written, so it takes `.csv` and `.vtk`, and the message lists the new endings.
 
 `test_block_cap.py` now records one exchange in 19, where that was one in 23. It wants 30 of them, and had 29 once steps from rest stopped counting as exchanges. Each is held to the same cap.
+
+## Declared folders
+
+About 75 tests that move, copy or rename a folder, or unpack an old release's stores at another path, now set `SBX_FOLDER` and keep their assertions. The fault scenarios are unchanged. These assert something else:
+
+| Test | Change and reason |
+| --- | --- |
+| `a_stricter_run_in_a_new_folder_leaves_the_archive_alone`, `a_copy_leaves_its_original_s_archive_alone`, `nor_does_an_old_name_or_an_archive_cost_it_snapshots` | Another folder's archive is refused with 64 before the first step, where the run took all its steps and gave 70. The first two still check the 70 of a folder that has its own run, and that the archive is untouched |
+| `another_runs_archive_fences_no_start_by_its_number`, `an_archive_that_was_left_alone_is_not_taken_after_a_wipe` | For the same reason the folder gets its own run in another archive first. The first now ends with 70, as any unarchived run does |
+| `a_folder_that_its_run_has_left_behind_skips_no_steps_unasked` | Each copy has its own archive, as `copied` demands, and so ends with 0 and not 70 |
+| `an_empty_folder_is_refused_if_the_steps_wrote_files` | A new path is told of `SBX_FOLDER`, and `moved` is all that it needs |
+| `a_branch_is_of_what_a_running_job_has_saved_meanwhile` | A branch is now made before the test steps, so it has step 10 and not 30. The test checks that the original's pruning leaves it whole |
+| `a_branch_that_ends_before_its_first_copy_keeps_the_archive` | It gets its branches from copies at the folder's own path, since a moved folder no longer has one |
+| `a_store_that_does_not_suit_hides_no_other`, `a_store_that_cannot_be_read_is_not_followed`, `tighter_frames_in_a_reused_name` | There is no search. A declared run that does not suit is refused, where the folder began from step 0 |
+| `only_an_extension_or_a_new_folder_repeats_the_steps` | A folder that is declared as moved gets the old result. An undeclared one is a new run |
+| `a_copy_leaves_its_original_an_archive` | Its second folder is a new one, since a copy may no longer share the archive |
+| `a_reader_resumes_unless_its_input_has_taken_steps` | A reader whose input has changed is no longer passed over. It is held to the same rule as in its own folder |
+| The two tests of a new folder that repeats an older release's result | Deleted. Every new folder does that now, which `an_unused_path_is_a_new_run_once_the_others_have_finished` checks |
+| `late_series_in_unfinished_run`, a known issue | Deleted. The folder is declared `new`, or else it is that run's own and is rightly refused |

@@ -15,7 +15,6 @@ Series<T>::Series(Run& run, const SeriesOptions& options) {
   }
   const auto open =
       std::make_shared<series::OpenSeries>(run::comm_of(run), *kept, options, sizeof(T));
-  if (!kept->suits(options.name, *open)) run::leave_original(run, options.name);
   kept->attach(options.name, open);
   open_ = open;
   require_no_nan_ = [&results = run::finite_results_of(run), name = options.name](auto values) {

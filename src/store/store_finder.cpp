@@ -63,9 +63,6 @@ class Register {
     append(entry_of(owner_key(place), own) + entry_of(own, place), Sync::with_name);
   }
 
-  /// Takes the store at `place` from its folder, in the name of the one whose key is `own`.
-  void disown(const Path& place, const Path& own) const { add(owner_key(place), own, Sync::yes); }
-
   bool is_anothers(const Path& place, const Path& own) const {
     const auto owners = places(owner_key(place));
     return !owners.empty() && owners.back() != own;
@@ -276,20 +273,6 @@ std::optional<std::vector<SetId>> StoreFinder::seek(FileSystem& files,
   return found;
 }
 
-bool StoreFinder::has_original(FileSystem& files, std::uint64_t run, const std::string& also) {
-  const auto place = place_of_run(files, base_, run);
-  std::istringstream folders((place ? Store(files, whole(*place)).folders() : "") + also);
-  for (std::string folder; std::getline(folders, folder);) {
-    std::error_code missing;
-    if (std::filesystem::equivalent(folder, folder_.value_or(Path()), missing)) continue;
-    const auto has_mark = [=](const Inventory& out) {
-      return out.mark && out.mark->saved.incarnation.run() == run;
-    };
-    if (may_show(files, folder, has_mark)) return true;
-  }
-  return false;
-}
-
 Inventory StoreFinder::branch(FileSystem& files, const BranchFiles& taken) {
   if (!folder_) return {};
   const Path root = whole(place_apart(*folder_, taken.founder.run()));
@@ -340,12 +323,9 @@ std::vector<RunStore> StoreFinder::list(FileSystem& files) {
   return found;
 }
 
-void StoreFinder::adopt(FileSystem& files, std::optional<std::uint64_t> left) {
+void StoreFinder::adopt(FileSystem& files) {
   if (!folder_ || !entered_) return;
-  const Register entries(files, base_);
-  entries.hand_over(*entered_, own_place(*folder_));
-  if (const auto place = left ? place_of_run(files, base_, *left) : std::nullopt)
-    entries.disown(*place, own_place(*folder_));
+  Register(files, base_).hand_over(*entered_, own_place(*folder_));
 }
 
 void StoreFinder::sign(FileSystem& files) {

@@ -71,9 +71,6 @@ class StoreFinder {
   /// Throws `Exit::halted` if another machine of this start has come to the same disk.
   Path settle(FileSystem& files, const Incarnation& start);
 
-  /// Whether another folder that has used the store of `run` still has its mark. If that cannot be
-  /// read it may, and a needless branch costs only room.
-  bool has_original(FileSystem& files, std::uint64_t run, const std::string& also);
   /// Makes a store for the branch's run, which no folder has yet, and returns what it holds.
   Inventory branch(FileSystem& files, const BranchFiles& taken);
   /// Deletes the store of a branch that no folder has adopted.
@@ -82,9 +79,8 @@ class StoreFinder {
   Inventory borrow(FileSystem& files, const BranchFiles& taken);
   /// Every store here.
   std::vector<RunStore> list(FileSystem& files);
-  /// The settled store is this folder's from now on, and no longer any other's. No name leads to
-  /// the store of the run `left` any more, but a mark still does.
-  void adopt(FileSystem& files, std::optional<std::uint64_t> left);
+  /// The settled store is this folder's from now on, and no longer any other's.
+  void adopt(FileSystem& files);
   /// Writes the folder's name in its settled store, for the tools.
   void sign(FileSystem& files);
 

@@ -3,7 +3,7 @@ import shutil
 from pathlib import Path
 
 from tests.checkpoint.folders import exported, start
-from tests.support.mpirun import needs_open_mpi
+from tests.support.mpirun import declared, needs_open_mpi
 
 pytestmark = needs_open_mpi
 # Takes the folder, the archive, the compression, and the step in which it is stopped. A rounded
@@ -21,6 +21,7 @@ PASS = """
 """
 
 
+@declared(SBX_FOLDER="moved")
 def test_a_project_that_is_moved_to_another_disk_keeps_its_archive(tmp_path: Path) -> None:
     for stop, code in (1, 75), (0, 0):
         start(PASS, tmp_path, "old/out", "old/archive", "always", stop, code=code)

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from tests.checkpoint.folders import files, start
-from tests.support.mpirun import needs_open_mpi, run
+from tests.support.mpirun import declared, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 # Takes the folder, the machines, the last step, the step in which it is stopped, and the
@@ -38,6 +38,7 @@ def saved_step(said: str) -> int:
 
 
 @pytest.mark.parametrize("second_hosts", ["cde", "def"])
+@declared(SBX_FOLDER="moved")
 def test_earlier_machines_go_on_from_the_archive(tmp_path: Path, second_hosts: str) -> None:
     job(tmp_path, "one", "abc", 200, 10, "lossless", code=75)
     saved = saved_step(job(tmp_path, "two", second_hosts, 200, 60, "lossless", code=75))
@@ -45,6 +46,7 @@ def test_earlier_machines_go_on_from_the_archive(tmp_path: Path, second_hosts: s
     assert f"checkpoint of step {saved}" in said and "a store of its own" not in said
 
 
+@declared(SBX_FOLDER="moved")
 def test_so_do_they_if_each_job_extends_the_run(tmp_path: Path) -> None:
     job(tmp_path, "one", "ab", 20, 0, "lossless")
     job(tmp_path, "two", "cd", 40, 0, "lossless")
@@ -52,6 +54,7 @@ def test_so_do_they_if_each_job_extends_the_run(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("folder, last_step", [("new", 200), ("out", 200), ("out", 180)])
+@declared(SBX_FOLDER="moved")
 def test_a_second_pass_is_not_passed_over_for_the_first(tmp_path: Path, folder: str,
                                                         last_step: int) -> None:
     job(tmp_path, "out", "ab", 200, 100, "always", code=75)
@@ -69,12 +72,14 @@ def test_an_empty_folder_is_refused_if_the_steps_wrote_files(
     saved = saved_step(job(tmp_path, "out", "ab", 200, 10, "lossless", "writes", code=75))
     shutil.rmtree(tmp_path / "out")
     before = files(tmp_path / "archive")
-    assert "SBX_ACCEPT_GAP" in job(tmp_path, folder, hosts, 60, 0, "lossless", "writes", code=64)
+    word, value = ("SBX_ACCEPT_GAP", "1") if folder == "out" else ("SBX_FOLDER", "moved")
+    assert word in job(tmp_path, folder, hosts, 60, 0, "lossless", "writes", code=64)
     assert files(tmp_path / "archive") == before
-    monkeypatch.setenv("SBX_ACCEPT_GAP", "1")
+    monkeypatch.setenv(word, value)
     assert f"checkpoint of step {saved}" in job(tmp_path, folder, hosts, 60, 0, "lossless")
 
 
+@declared(SBX_FOLDER="copied")
 def test_a_copy_without_times_must_have_the_bytes_of_the_last_save(tmp_path: Path) -> None:
     program = """
     def write(n):
@@ -90,6 +95,7 @@ def test_a_copy_without_times_must_have_the_bytes_of_the_last_save(tmp_path: Pat
     assert "of step 20" in start(program, tmp_path, "whole", 30).stderr
 
 
+@declared(SBX_FOLDER="copied")
 def test_a_copy_without_times_needs_its_original_for_a_file_that_no_save_read(
         tmp_path: Path) -> None:
     program = """

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from tests.checkpoint.folders import COUNTER, exported, files, fill_disks, sbx, start
-from tests.support.mpirun import BUILD, needs_open_mpi, run
+from tests.support.mpirun import BUILD, declared, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 # It is dropped at the step that it is given, with the one before saved.
@@ -69,6 +69,7 @@ def test_a_result_outlasts_an_unfinished_pass_with_a_lower_tolerance(tmp_path: P
 
 
 @pytest.mark.parametrize("threat", ["more steps", "new folder", "lost disks"])
+@declared(SBX_FOLDER="moved")
 def test_a_result_that_waits_for_a_new_pass_is_safe(
         tmp_path: Path, monkeypatch: pytest.MonkeyPatch, threat: str) -> None:
     start(UNARCHIVED, tmp_path, 1e-2, -1)
@@ -93,6 +94,7 @@ def test_a_result_gives_way_on_full_disks(tmp_path: Path, monkeypatch: pytest.Mo
 
 
 @pytest.mark.parametrize("doubt", ["second start", "copy", "lost mark"])
+@declared(SBX_FOLDER="copied")
 def test_a_folder_that_may_be_another_s_does_not_start_over_in_its_store(
         tmp_path: Path, monkeypatch: pytest.MonkeyPatch, doubt: str) -> None:
     start(UNARCHIVED, tmp_path, 1e-2, -1)
@@ -124,8 +126,12 @@ def test_a_stricter_run_in_a_new_folder_leaves_the_archive_alone(
     start(LOSSY, tmp_path, 1e-2, -1)
     before = files(tmp_path / "archive"), exported(tmp_path, "out").tobytes()
     monkeypatch.setenv("OUT", "reference")
-    for last, code in (21, 0), (-1, 70):
-        assert "archive of its own" in start(LOSSY, tmp_path, 1e-9, last, code=code).stderr
+    for word, advice in ("", "a new archive"), ("new", "a new archive"), ("copied", "its own"):
+        monkeypatch.setenv("SBX_FOLDER", word)
+        assert advice in start(LOSSY, tmp_path, 1e-9, -1, code=64).stderr
+    monkeypatch.setenv("SBX_FOLDER", "new")
+    start(UNARCHIVED, tmp_path, 1e-9, 21)
+    assert "archive of its own" in start(LOSSY, tmp_path, 1e-9, -1, code=70).stderr
     assert (files(tmp_path / "archive"), exported(tmp_path, "out").tobytes()) == before
 
 
@@ -143,6 +149,7 @@ def test_a_removed_run_does_not_replace_its_successor(tmp_path: Path, problem: s
 
 
 @pytest.mark.parametrize("dropped_at, stores", [(-1, 2), (11, 1)])
+@declared(SBX_FOLDER="moved")
 def test_a_new_folder_that_resumes_from_the_archive_is_told_from_the_old(
         tmp_path: Path, dropped_at: int, stores: int) -> None:
     options = "checkpoint_archive=archive", "checkpoint_fingerprint=shot"
@@ -201,6 +208,7 @@ def test_its_command_replaces_a_finished_run_s_damaged_copies(tmp_path: Path, st
     sbx("verify", tmp_path / "stores")
 
 
+@declared(SBX_FOLDER="copied")
 def test_a_copy_of_two_runs_goes_on_in_stores_of_its_own(tmp_path: Path) -> None:
     start(IN_SEQUENCE, tmp_path, "out", 0, 20)
     shutil.copytree(tmp_path / "out", tmp_path / "copy")
@@ -216,14 +224,17 @@ def test_a_copy_leaves_its_original_s_archive_alone(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "out", 20, -1, archive)
     shutil.copytree(tmp_path / "out", tmp_path / "copy")
     before = files(tmp_path / "archive")
-    for steps in 30, 40:
-        said = start(COUNTER, tmp_path, "copy", steps, -1, archive, code=70).stderr
+    with declared(SBX_FOLDER="copied"):
+        said = start(COUNTER, tmp_path, "copy", 30, -1, archive, code=64).stderr
         assert "archive of its own" in said
+        start(COUNTER, tmp_path, "copy", 30, -1)
+    assert "archive of its own" in start(COUNTER, tmp_path, "copy", 40, -1, archive, code=70).stderr
     assert files(tmp_path / "archive") == before
     assert [np.max(exported(tmp_path, folder)) for folder in ("out", "copy")] == [20, 40]
 
     shutil.rmtree(tmp_path / "out")
-    start(COUNTER, tmp_path, "copy", 40, -1, archive)
+    with declared(SBX_FOLDER="moved"):
+        start(COUNTER, tmp_path, "copy", 40, -1, archive)
     assert np.max(exported(tmp_path, "archive", stores="archive")) == 40
 
 
@@ -258,6 +269,7 @@ def test_a_result_short_of_its_budget_outlasts_more_steps_that_will_not_count(
 
 
 @pytest.mark.parametrize("how, archive", [("mv", "archive"), ("cp -a", "{}/archive")])
+@declared(SBX_FOLDER="moved")
 def test_a_folder_that_starts_over_under_a_new_name_keeps_its_own_archive(
         tmp_path: Path, monkeypatch: pytest.MonkeyPatch, how: str, archive: str) -> None:
     def program(folder: str) -> str:
@@ -305,14 +317,17 @@ def test_a_copy_does_not_extend_an_original_that_was_renamed(tmp_path: Path) -> 
     start(COUNTER, tmp_path, "out", 20, -1)
     shutil.copytree(tmp_path / "out", tmp_path / "copy")
     (tmp_path / "out").rename(tmp_path / "old")
-    start(COUNTER, tmp_path, "copy", 30, -1)
-    assert np.max(exported(tmp_path, "old")) == 20
+    with declared(SBX_FOLDER="copied"):
+        start(COUNTER, tmp_path, "copy", 30, -1)
+        assert np.max(exported(tmp_path, "old")) == 20
     for folder in "old", "copy":
         (tmp_path / folder).rename(tmp_path / f"{folder}-moved")
-        start(COUNTER, tmp_path, f"{folder}-moved", 40, -1)
+        with declared(SBX_FOLDER="moved"):
+            start(COUNTER, tmp_path, f"{folder}-moved", 40, -1)
     assert len(list(tmp_path.glob("stores/0/**/roster"))) == 2
 
 
+@declared(SBX_FOLDER="copied")
 def test_a_copy_with_no_fingerprint_is_not_the_next_job_of_a_renamed_original(
         tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "out", 40, 13)
@@ -322,6 +337,7 @@ def test_a_copy_with_no_fingerprint_is_not_the_next_job_of_a_renamed_original(
         assert "of step 10" in start(COUNTER, tmp_path, folder, 40, -1).stderr
 
 
+@declared(SBX_FOLDER="moved")
 def test_a_copy_under_its_original_s_old_name_gets_a_branch(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "out", 40, 13)
     (tmp_path / "out").rename(tmp_path / "old")
@@ -332,6 +348,7 @@ def test_a_copy_under_its_original_s_old_name_gets_a_branch(tmp_path: Path) -> N
 
 
 @pytest.mark.parametrize("disks", ["kept", "wiped"])
+@declared(SBX_FOLDER="moved")
 def test_a_branch_of_a_branch_that_took_no_step_keeps_the_archive(tmp_path: Path,
                                                                   disks: str) -> None:
     start(COUNTER, tmp_path, "a", 20, -1, "checkpoint_archive=archive")
@@ -353,8 +370,9 @@ def test_the_name_of_a_moved_folder_is_free_for_any_run(tmp_path: Path, problem:
     for last, said in (3, "fresh start"), (11, "fresh start"), (-1, "of step 10"):
         result = start(COUNTER, tmp_path, "out", steps, last, f"checkpoint_fingerprint={problem}")
         assert said in result.stderr
-    assert "of step 20" in start(COUNTER, tmp_path, "old", 30, -1,
-                                 "checkpoint_fingerprint=shot").stderr
+    with declared(SBX_FOLDER="moved"):
+        assert "of step 20" in start(COUNTER, tmp_path, "old", 30, -1,
+                                     "checkpoint_fingerprint=shot").stderr
     assert [np.max(exported(tmp_path, folder)) for folder in ("old", "out")] == [30, steps]
     assert len(list(tmp_path.glob("stores/0/**/roster"))) == 2
 
@@ -383,6 +401,7 @@ def test_the_name_of_a_moved_folder_is_free_without_its_first_machine(tmp_path: 
     assert [np.max(exported(tmp_path, folder)) for folder in ("old", "out")] == [20, 40]
 
 
+@declared(SBX_FOLDER="moved")
 def test_a_branch_in_the_archive_at_the_same_step_does_not_lock_its_original_out(
         tmp_path: Path) -> None:
     options = "checkpoint_fingerprint=shot", "checkpoint_archive=archive"
@@ -429,6 +448,7 @@ def test_the_first_run_can_be_removed_as_the_manual_says(tmp_path: Path) -> None
     sbx("verify", tmp_path / "stores")
 
 
+@declared(SBX_FOLDER="copied")
 def test_a_copy_on_wiped_disks_needs_a_copy_of_the_archive(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "out", 20, -1, "checkpoint_archive=archive")
     shutil.rmtree(tmp_path / "stores")
@@ -441,6 +461,7 @@ def test_a_copy_on_wiped_disks_needs_a_copy_of_the_archive(tmp_path: Path) -> No
     assert np.max(exported(tmp_path, "own", stores="own")) == 30
 
 
+@declared(SBX_FOLDER="copied")
 def test_a_copy_on_wiped_disks_leaves_its_original_its_own_steps(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "out", 20, -1, "checkpoint_archive=archive")
     shutil.rmtree(tmp_path / "stores")
@@ -475,6 +496,7 @@ def test_a_machine_that_joins_keeps_an_earlier_shot_of_the_name_apart(tmp_path: 
     assert [np.max(exported(tmp_path, folder)) for folder in ("old", "out")] == [20, 15]
 
 
+@declared(SBX_FOLDER="moved")
 def test_a_move_to_another_file_system_frees_the_name(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "out", 20, -1)
     shutil.copytree(tmp_path / "out", tmp_path / "far")
@@ -486,10 +508,10 @@ def test_a_move_to_another_file_system_frees_the_name(tmp_path: Path) -> None:
 
 def test_a_branch_that_ends_before_its_first_copy_keeps_the_archive(
         tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    for old, new, steps in ("first", "a", 10), ("a", "b", 20):
-        start(COUNTER, tmp_path, old, steps, -1, "checkpoint_archive=archive")
-        shutil.copytree(tmp_path / old, tmp_path / new)
-        shutil.rmtree(tmp_path / old)
+    for steps in 10, 20:  # Each copy comes to the folder's own path, and so gets a branch.
+        start(COUNTER, tmp_path, "b", steps, -1, "checkpoint_archive=archive")
+        (tmp_path / "b").rename(tmp_path / f"old{steps}")
+        shutil.copytree(tmp_path / f"old{steps}", tmp_path / "b")
     with monkeypatch.context() as patch:
         fill_disks(tmp_path, patch, [tmp_path / "b"], within="/archive/drafts/")
         start(COUNTER, tmp_path, "b", 60, 51, "checkpoint_archive=archive")

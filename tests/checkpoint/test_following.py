@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from tests.checkpoint.folders import DROPS
-from tests.support.mpirun import BUILD, CACHE, PYTHON, mpirun, needs_open_mpi, run
+from tests.support.mpirun import BUILD, CACHE, PYTHON, declared, mpirun, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 # Each rank is a machine. The state counts the steps, times `rate`. `stops_at` leaves the run
@@ -80,13 +80,16 @@ def test_a_finished_run_stays_whole_when_another_folder_goes_on(tmp_path: Path, 
     if how == "set aside":
         (tmp_path / "out").rename(tmp_path / "first")
     before = files(tmp_path)
-    assert [go(tmp_path, "out", steps) for steps in (20, 30)] == [10, 20]
+    with declared(SBX_FOLDER="moved" if how == "new" else "copied"):
+        assert [go(tmp_path, "out", steps) for steps in (20, 30)] == [10, 20]
     assert files(tmp_path) == before
     assert [exported(tmp_path, folder) for folder in ("first", "out")] == [10, 30]
-    assert go(tmp_path, "first", 15) == 10
+    with declared(SBX_FOLDER="moved" if how == "set aside" else ""):
+        assert go(tmp_path, "first", 15) == 10
     assert go(tmp_path, "out", 30) == 30
 
 
+@declared(SBX_FOLDER="copied")
 def test_a_disk_without_hard_links_gets_copies(tmp_path: Path,
                                                monkeypatch: pytest.MonkeyPatch) -> None:
     go(tmp_path, "first", 10)
@@ -99,6 +102,7 @@ def test_a_disk_without_hard_links_gets_copies(tmp_path: Path,
     assert {path.stat().st_nlink for path in files(tmp_path)} == {1}
 
 
+@declared(SBX_FOLDER="moved")
 def test_the_next_job_takes_an_unfinished_run_s_store(tmp_path: Path,
                                                       monkeypatch: pytest.MonkeyPatch) -> None:
     assert [go(tmp_path, f"job{n}", 30, stops_at=10 * n) for n in (1, 2)] == [0, 10]
@@ -106,10 +110,12 @@ def test_the_next_job_takes_an_unfinished_run_s_store(tmp_path: Path,
     assert not list(tmp_path.glob("stores/*/runs"))
     go(tmp_path, "job1", 40, code=64)
     monkeypatch.setenv("SBX_ACCEPT_GAP", "1")
+    monkeypatch.setenv("SBX_FOLDER", "copied")
     assert go(tmp_path, "job1", 40) == 30
     assert [exported(tmp_path, folder) for folder in ("job3", "job1")] == [30, 40]
 
 
+@declared(SBX_FOLDER="moved")
 def test_another_request_leaves_an_unfinished_run_whole(tmp_path: Path) -> None:
     go(tmp_path, "exact", 30, stops_at=10)
     before = files(tmp_path)
@@ -118,11 +124,12 @@ def test_another_request_leaves_an_unfinished_run_whole(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("folder", ["job{}/shot", "shot{}"])
-def test_a_reader_resumes_unless_its_input_has_taken_steps(tmp_path: Path, folder: str) -> None:
+@declared(SBX_FOLDER="moved")
+def test_a_reader_resumes_in_each_new_folder(tmp_path: Path, folder: str) -> None:
     assert [go(tmp_path, folder.format(n), 10, reader=10 * n) for n in (1, 2)] == [0, 10]
-    assert go(tmp_path, folder.format(3), 15, reader=30) == 0
 
 
+@declared(SBX_FOLDER="moved")
 def test_a_moved_folder_frees_its_name(tmp_path: Path) -> None:
     for rate in (1, 2, 3):
         assert go(tmp_path, "out", 10, name=f"shot {rate}", rate=rate) == 0
@@ -133,6 +140,7 @@ def test_a_moved_folder_frees_its_name(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("name", ["shot {}", ""])
+@declared(SBX_FOLDER="copied")
 def test_a_refused_copy_keeps_no_name(tmp_path: Path, name: str) -> None:
     go(tmp_path, "one", 10, name=name.format(1))
     shutil.copytree(tmp_path / "one", tmp_path / "two")
@@ -144,24 +152,53 @@ def test_a_refused_copy_keeps_no_name(tmp_path: Path, name: str) -> None:
     assert go(tmp_path, "two", 10, name=name.format(2), rate=2) == 0
 
 
-def test_a_store_that_does_not_suit_hides_no_other(tmp_path: Path) -> None:
+@pytest.mark.parametrize("how", ["new", "copied", "moved"])
+def test_another_path_is_refused_until_it_is_declared(tmp_path: Path, how: str) -> None:
+    go(tmp_path, "first", 30, stops_at=10)
+    if how == "copied":
+        shutil.copytree(tmp_path / "first", tmp_path / "next")
+    if how == "moved":
+        (tmp_path / "first").rename(tmp_path / "next")
+    before = files(tmp_path, "**/*")
+    go(tmp_path, "next", 30, code=64)
+    assert "SBX_FOLDER=moved" in (tmp_path / "said").read_text()
+    assert files(tmp_path, "**/*") == before
+    with declared(SBX_FOLDER=how):
+        assert go(tmp_path, "next", 20) == (0 if how == "new" else 10)
+    assert go(tmp_path, "next", 30) == 20
+    if how != "moved":
+        assert go(tmp_path, "first", 30) == 10
+
+
+def test_an_unused_path_is_a_new_run_once_the_others_have_finished(tmp_path: Path) -> None:
+    assert [go(tmp_path, folder, 10) for folder in ("one", "two")] == [0, 0]
+
+
+@declared(SBX_FOLDER="moved")
+def test_a_store_that_does_not_suit_is_refused_and_stays_whole(tmp_path: Path) -> None:
     go(tmp_path, "rough", 20, bound=0.1)
-    go(tmp_path, "another problem", 25, rate=2)
-    assert "a store of its own" in (tmp_path / "said").read_text()
-    assert [go(tmp_path, f"job{n}", 10 * n) for n in (1, 3)] == [0, 10]
+    before = files(tmp_path)
+    go(tmp_path, "finer", 25, code=64)
+    go(tmp_path, "another problem", 25, code=64, bound=0.1, rate=2)
+    assert files(tmp_path) == before
+    with declared(SBX_FOLDER="new"):
+        assert go(tmp_path, "finer", 25) == 0
 
 
+@declared(SBX_FOLDER="moved")
 def test_a_store_that_cannot_be_read_is_not_followed(tmp_path: Path) -> None:
     go(tmp_path, "one", 10)
     go(tmp_path, "one", 20)
     for step, began in (20, 10), (10, 0):
         for manifest in tmp_path.glob(f"stores/*/checkpoints/*/*-step{step}.manifest"):
             manifest.with_name(f"{manifest.stem}-rank0.piece").write_bytes(b"rot")
-        assert go(tmp_path, f"after{step}", 30 - began) == began
+        go(tmp_path, f"after{step}", 30 - began, code=0 if began else 64)
+        assert (tmp_path / "began").read_text() == "10"
         for store in tmp_path.glob("stores/*/runs"):
             shutil.rmtree(store)
 
 
+@declared(SBX_FOLDER="moved")
 def test_a_folder_that_took_no_step_can_be_moved(tmp_path: Path) -> None:
     go(tmp_path, "one", 10)
     assert go(tmp_path, "two", 10) == 10

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from tests.checkpoint.folders import FULL_DISK, PRELUDE, files, preload, start
-from tests.support.mpirun import BUILD, PYTHON, needs_open_mpi, run
+from tests.support.mpirun import BUILD, PYTHON, declared, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 # Takes the folder, the loop, the step at which it is stopped (or -1), and options. It prints the
@@ -72,6 +72,7 @@ def test_a_run_that_is_compared_whole_needs_no_mark(tmp_path: Path, loop: str) -
     assert resumes(tmp_path, "out", loop)
 
 
+@declared(SBX_FOLDER="moved")
 def test_no_branch_is_made_for_a_folder_that_is_refused(tmp_path: Path) -> None:
     stop(tmp_path, "sum")
     (tmp_path / "out").rename(tmp_path / "moved")
@@ -91,6 +92,7 @@ def test_an_archive_alone_is_resumed_only_with_a_fingerprint(
     assert resumes(tmp_path, folder, "sum", ARCHIVE, *options)
 
 
+@declared(SBX_FOLDER="moved")
 def test_a_new_folder_gets_no_result_from_another_s_archive(tmp_path: Path) -> None:
     assert not resumes(tmp_path, "first", "sum", ARCHIVE)
     assert "a new archive" in refusal(tmp_path, "second", "sum", ARCHIVE)
@@ -152,9 +154,11 @@ def test_a_folder_that_its_run_has_left_behind_skips_no_steps_unasked(
             shutil.copytree("out", "copy", dirs_exist_ok=True)
     if words[2] == "archive":
         del os.environ["SBX_STORE"]
-    with sbx.exit_on_error(), open_run(words[0], checkpoint_archive="archive") as run:
+    archive = "archive" if words[2] == "archive" else f"{words[0]}-archive"
+    with sbx.exit_on_error(), open_run(words[0], checkpoint_archive=archive) as run:
         run.protect_field("u", u, *where)
         run.solve(**count(u), after_step=write, last_step=int(words[1]))"""
+    monkeypatch.setenv("SBX_FOLDER", "moved" if how == "archive" else "copied")
     out, copy = tmp_path / "out", tmp_path / "copy"
     start(program, tmp_path, out, 10, how)
     if how != "during the run":
@@ -167,12 +171,10 @@ def test_a_folder_that_its_run_has_left_behind_skips_no_steps_unasked(
     assert "gone on to step 20" in start(program, tmp_path, copy, 30, how, code=64).stderr
     assert files(tmp_path) == before
     if how == "copy":
-        start(program, tmp_path, shutil.copytree(out, tmp_path / "new"), 30, how, code=70)
+        start(program, tmp_path, shutil.copytree(out, tmp_path / "new"), 30, how)
         assert len(list(tmp_path.glob("new/frame*"))) == 30
     monkeypatch.setenv("SBX_ACCEPT_GAP", "1")
-    # A copy with no fingerprint is not let into its original's archive.
-    code = 70 if how in ("copy", "during the run") else 0
-    assert "of step 20" in start(program, tmp_path, copy, 30, how, code=code).stderr
+    assert "of step 20" in start(program, tmp_path, copy, 30, how).stderr
 
 
 # Takes the folder and the last step. Steps 10 and 20 are saved, and step 11 makes a backup.
@@ -190,6 +192,7 @@ FRAMES = """
 
 
 @pytest.mark.parametrize("folder, has_mark", [("out", True), ("out", False), ("backup", False)])
+@declared(SBX_FOLDER="copied")
 def test_a_backup_of_the_last_start_is_refused(tmp_path: Path, folder: str, has_mark: bool) -> None:
     start(FRAMES, tmp_path, "out", 20)
     if not has_mark:
@@ -202,6 +205,7 @@ def test_a_backup_of_the_last_start_is_refused(tmp_path: Path, folder: str, has_
     assert files(tmp_path) == before
 
 
+@declared(SBX_FOLDER="copied")
 def test_a_kill_between_a_save_and_its_mark_is_no_gap(tmp_path: Path) -> None:
     start(FRAMES, tmp_path, "out", 20)
     old, new = sorted(tmp_path.glob("*/.sbx/checkpoints/*/mark"))
@@ -212,6 +216,7 @@ def test_a_kill_between_a_save_and_its_mark_is_no_gap(tmp_path: Path) -> None:
         assert len(list(tmp_path.glob(f"{folder}/frame*"))) == 30
 
 
+@declared(SBX_FOLDER="copied")
 def test_a_folder_with_no_file_is_told_where_the_earlier_ones_are(tmp_path: Path) -> None:
     start(FRAMES, tmp_path, "out", 20)
     (tmp_path / "new/frames").mkdir(parents=True)
@@ -251,6 +256,7 @@ WRITES = """
 @pytest.mark.parametrize("how, flag, early", [
     ("new", "-a", "frames"), ("appends", "-r", "frames"), ("rewrites", "-a", "frames"),
     ("rewrites", "-r", "frames"), ("new inside", "-a", "frames .sbx")])
+@declared(SBX_FOLDER="copied")
 def test_a_copy_that_took_its_files_before_the_last_save_is_refused(
         tmp_path: Path, how: str, flag: str, early: str) -> None:
     out, copy = tmp_path / "out", tmp_path / "copy"
@@ -270,6 +276,7 @@ def test_a_copy_that_took_its_files_before_the_last_save_is_refused(
 
 
 @pytest.mark.parametrize("phases", ["ebb low", "ebb flood"])
+@declared(SBX_FOLDER="copied")
 def test_a_copy_may_have_what_its_original_wrote_after_the_last_save(
         tmp_path: Path, phases: str) -> None:
     program = """
@@ -288,6 +295,7 @@ def test_a_copy_may_have_what_its_original_wrote_after_the_last_save(
     assert "of step 20" in start(program, tmp_path, "whole", 30, first).stderr
 
 
+@declared(SBX_FOLDER="copied")
 def test_files_may_be_removed_from_a_folder_that_was_whole(tmp_path: Path) -> None:
     start(WRITES, tmp_path, "out", 10, "new")
     run(["tar", "-C", tmp_path / "out", "-cf", tmp_path / "out.tar", "."])
@@ -335,6 +343,7 @@ def test_a_staged_folder_that_missed_a_job_needs_both_words(
     assert resumes(tmp_path, "out", "body", ARCHIVE)
 
 
+@declared(SBX_FOLDER="copied")
 def test_a_chmod_does_not_make_a_folder_a_copy(tmp_path: Path) -> None:
     start(WRITES, tmp_path, "out", 10, "new")
     if run(["stat", "--format=%W", tmp_path]).stdout.strip() == "0":
@@ -352,6 +361,7 @@ def test_a_chmod_does_not_make_a_folder_a_copy(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("is_copied_back", [False, True])
+@declared(SBX_FOLDER="copied")
 def test_a_folder_whose_disk_missed_the_last_saves_resumes_and_its_copy_does_not(
         tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_copied_back: bool) -> None:
     start(WRITES, tmp_path, "out", 10, "new")

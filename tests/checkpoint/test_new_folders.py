@@ -4,7 +4,7 @@ from pathlib import Path
 import pytest
 
 from tests.checkpoint.folders import start
-from tests.support.mpirun import needs_open_mpi
+from tests.support.mpirun import declared, needs_open_mpi
 
 pytestmark = needs_open_mpi
 
@@ -29,7 +29,8 @@ def test_tighter_frames_in_a_reused_name(tmp_path: Path, opened: str) -> None:
     start(program, tmp_path, "0.01", opened)
     assert "do not meet" in start(program, tmp_path, "0", opened, code=64).stderr
     (tmp_path / "out").rename(tmp_path / "rough")
-    start(program, tmp_path, "0", opened)
+    with declared(SBX_FOLDER="new"):
+        start(program, tmp_path, "0", opened)
 
 
 def test_a_migration_whose_step_read_frames_that_are_erased(tmp_path: Path) -> None:

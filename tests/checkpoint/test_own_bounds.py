@@ -4,7 +4,7 @@ from pathlib import Path
 
 import numpy as np
 
-from tests.support.mpirun import PYTHON, mpirun
+from tests.support.mpirun import PYTHON, declared, mpirun
 
 BOUND = 1e-3
 PROGRAM = f"""if True:
@@ -31,6 +31,7 @@ PROGRAM = f"""if True:
 """
 
 
+@declared(SBX_FOLDER="copied")
 def test_copies_of_a_folder_do_not_spend_the_bound_again(tmp_path: Path) -> None:
     (tmp_path / "unbroken").mkdir()
     mpirun([PYTHON, "-c", PROGRAM, tmp_path / "unbroken", "whole"], (1, 1))

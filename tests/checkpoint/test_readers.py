@@ -10,6 +10,7 @@ from typing import Any
 
 import pytest
 
+from tests.support.mpirun import declared
 from tests.wave import solver
 
 KEYS = solver.small_shot(checkpoint_every_steps=10, checkpoint_copies=2, snapshot_every_steps=10,
@@ -127,6 +128,7 @@ def test_archives_without_marks_are_told_apart(site: Path) -> None:
     assert "no run with" in sbx("export", "all/b", "--folder=all/a", "-o", "u.npy", code=64)
 
 
+@declared(SBX_FOLDER="copied")
 def test_the_archives_of_a_run_and_its_branch_are_two_runs(site: Path) -> None:
     def solve(out: str, steps: int) -> None:
         solver.solve(site / "run.toml", site / out, [1, 1], stores_in(site / "new"), steps=steps,
@@ -140,6 +142,7 @@ def test_the_archives_of_a_run_and_its_branch_are_two_runs(site: Path) -> None:
     assert exported_step("all", "--folder", "branch") == 20
 
 
+@declared(SBX_FOLDER="copied")
 def test_a_copy_that_goes_on_from_its_archive_is_not_its_moved_original(site: Path) -> None:
     def solve(out: str, steps: int) -> Path:
         return solver.solve(site / "run.toml", site / out, [1, 1], stores_in(site / "all" / out),
@@ -180,6 +183,7 @@ def test_an_archive_must_be_whole_by_itself(site: Path, lost: str) -> None:
         assert sbx("verify", *paths, code=1)["fault"] == "the archive lacks files"
 
 
+@declared(SBX_FOLDER="moved")
 def test_an_archive_whose_mark_is_ahead_is_sound(site: Path) -> None:
     shutil.copytree("out/archive", "behind")
     solver.solve(site / "run.toml", site / "out", [1, 1], steps=30,
@@ -216,6 +220,7 @@ def test_runs_are_found_at_any_depth(site: Path) -> None:
 
 
 @pytest.mark.parametrize("seed", range(4))
+@declared(SBX_FOLDER="moved")
 def test_what_passes_can_be_resumed(site: Path, seed: int) -> None:
     """Each file that may go without `verify` failing does go."""
     archive = site / "out/archive"

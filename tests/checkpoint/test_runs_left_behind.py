@@ -3,7 +3,7 @@ import shutil
 from pathlib import Path
 
 from tests.checkpoint.folders import COUNTER, exported, sbx, start
-from tests.support.mpirun import needs_open_mpi
+from tests.support.mpirun import declared, needs_open_mpi
 
 pytestmark = needs_open_mpi
 
@@ -16,6 +16,7 @@ def test_a_lost_folders_name_leads_to_its_last_run(tmp_path: Path) -> None:
     assert exported(tmp_path, "out").min() == 20
 
 
+@declared(SBX_FOLDER="copied")
 def test_a_branch_that_never_began_is_no_run(tmp_path: Path) -> None:
     stores, later = tmp_path / "stores", tmp_path / "later"
     start(COUNTER, tmp_path, "out", 10, -1)

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 import pytest
 
+from tests.support.mpirun import declared
 from tests.wave import solver
 
 GOLDEN = Path(__file__).parent / "golden"
@@ -198,6 +199,7 @@ def test_a_run_outranks_a_shorter_trial_with_more_starts(runs: Path, out: Path, 
 
 
 @pytest.mark.parametrize("newest_is_lost", [False, True])
+@declared(SBX_FOLDER="moved")
 def test_a_run_outranks_a_trial_that_resumed_from_its_archive(
         runs: Path, out: Path, tmp_path: Path, newest_is_lost: bool) -> None:
     run_file, archive = runs / "run.toml", str(tmp_path / "archive")
@@ -224,6 +226,7 @@ def test_a_further_trial_is_refused_before_it_replaces_a_run(runs: Path, out: Pa
     assert resume(runs, out) == 45
 
 
+@declared(SBX_FOLDER="moved")
 def test_under_a_launcher_the_output_folder_names_the_run(runs: Path, tmp_path: Path) -> None:
     stores = [tmp_path / "stores" / name for name in ("a", "b")]
 

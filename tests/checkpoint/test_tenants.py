@@ -7,7 +7,7 @@ from typing import Any
 
 import pytest
 
-from tests.support.mpirun import BUILD, PYTHON, mpirun, needs_open_mpi
+from tests.support.mpirun import BUILD, PYTHON, declared, mpirun, needs_open_mpi
 
 pytestmark = needs_open_mpi
 # Each rank is a machine. A shot adds its own number at each step, under one fingerprint for all.
@@ -59,6 +59,7 @@ def test_a_fingerprint_gives_no_shot_another_s_store(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("numbered", [False, True])
+@declared(SBX_FOLDER="moved")
 def test_a_new_folder_resumes_the_problem_that_it_names(tmp_path: Path, numbered: bool) -> None:
     for job, stores in enumerate(("abc", "abc", "dcb")):
         shots = {f"job{job}/one": 1, f"job{job}/two": 2}
@@ -80,6 +81,13 @@ def test_another_shot_s_store_is_left_as_it_was(tmp_path: Path, keys: dict[str, 
     assert survey(tmp_path, 20, {"two": 2, "one": 1}, **keys) == [10, 10]
 
 
+@declared(SBX_FOLDER="moved")
+def test_a_fingerprint_alone_gives_no_result_that_cannot_be_compared(tmp_path: Path) -> None:
+    survey(tmp_path, 10, {"one": 1}, numbered=True, blind=True)
+    with pytest.raises(AssertionError, match="sbx cannot compare it"):
+        survey(tmp_path, 10, {"two": 2}, numbered=True, blind=True)
+
+
 def test_a_survey_s_fingerprint_leads_to_no_store(tmp_path: Path,
                                                   monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("SBX_FINGERPRINT", "survey")
@@ -93,6 +101,7 @@ def test_a_new_folder_takes_no_store_from_the_ranks_beside_it(tmp_path: Path) ->
 
 
 @pytest.mark.parametrize("lost, branches", [("mark", 1), ("folder", 2)])
+@declared(SBX_FOLDER="moved")
 def test_a_machine_that_missed_the_following_learns_of_it(tmp_path: Path, lost: str,
                                                           branches: int) -> None:
     survey(tmp_path, 10, {"old": 1}, stores="abc")
@@ -130,6 +139,7 @@ def test_a_link_names_the_folder_that_it_points_to(tmp_path: Path) -> None:
     assert survey(tmp_path, 20, {"first/one": 1, "first/two": 2}) == [10, 10]
 
 
+@declared(SBX_FOLDER="moved")
 def test_a_store_follows_a_folder_that_only_one_machine_has(tmp_path: Path) -> None:
     survey(tmp_path, 10, {"disk{}/old/one": 1, "disk{}/old/two": 2})
     (tmp_path / "disk0/old").rename(tmp_path / "disk0/new")

@@ -8,7 +8,7 @@ import pytest
 import xxhash
 
 from tests.checkpoint.folders import COUNTER, exported, files, fill_disks, sbx, start
-from tests.support.mpirun import needs_open_mpi
+from tests.support.mpirun import declared, needs_open_mpi
 
 pytestmark = needs_open_mpi
 # Each word is a shot. A `last` one is stopped, and a `dropped` one left at step 10.
@@ -98,6 +98,7 @@ def test_an_assigned_archive_fails_no_stop_for_good(tmp_path: Path) -> None:
     start(assigns.format("archives") + SHOTS, tmp_path, "last", code=75)
 
 
+@declared(SBX_FOLDER="moved")
 def test_a_folder_that_gets_its_old_name_back_keeps_its_steps(tmp_path: Path) -> None:
     program = '    del os.environ["SBX_STORE"]' + COUNTER
     for folder, steps, later in ("out", 10, "longer"), ("longer", 20, "out"):
@@ -269,13 +270,13 @@ def test_a_repair_finds_a_full_disk_though_the_run_has_an_archive(
 
 
 @pytest.mark.parametrize("wipes_first", [False, True])
-def test_a_copy_leaves_its_original_an_archive(tmp_path: Path, wipes_first: bool) -> None:
+@declared(SBX_FOLDER="moved")
+def test_a_new_folder_leaves_the_earlier_one_an_archive(tmp_path: Path, wipes_first: bool) -> None:
     def extend(folder: str, steps: int) -> str:
         return start(COUNTER, tmp_path, folder, steps, -1, "checkpoint_archive=archive",
                      "checkpoint_fingerprint=shot").stderr
 
     extend("shot", 10)
-    shutil.copytree(tmp_path / "shot", tmp_path / "longer")
     if wipes_first:
         shutil.rmtree(tmp_path / "stores")
     extend("longer", 40)
@@ -285,6 +286,7 @@ def test_a_copy_leaves_its_original_an_archive(tmp_path: Path, wipes_first: bool
     assert exported(tmp_path, "archive", stores="archive").min() == 40
 
 
+@declared(SBX_FOLDER="moved")
 def test_so_does_a_copy_with_its_stores_inside(tmp_path: Path) -> None:
     def extend(folder: str, steps: int) -> str:
         return start('    del os.environ["SBX_STORE"]' + COUNTER, tmp_path, folder, steps, -1,

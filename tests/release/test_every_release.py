@@ -23,6 +23,7 @@ from_either = pytest.mark.parametrize("source", ["stores", "archive"])
 @pytest.fixture
 def root(release: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
     monkeypatch.setenv("SBX_HOLDER_WAIT_S", "0.1")
+    monkeypatch.setenv("SBX_FOLDER", "moved")
     shutil.unpack_archive(HERE / f"{release}.tar.xz", tmp_path)
     return tmp_path
 

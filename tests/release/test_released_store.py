@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 from bench.accuracy import Medium, compare
-from tests.support.mpirun import needs_open_mpi
+from tests.support.mpirun import declared, needs_open_mpi
 from tests.wave.solver import refusal, relative_error, solve, start, summary, wait
 
 HERE = Path(__file__).parent
@@ -100,6 +100,7 @@ def test_a_new_folder_gets_snapshots_that_a_finished_run_of_0_3_lacks(tmp_path: 
 
 
 @pytest.mark.parametrize("bound", [{}, {"snapshot_bound": 0.01}], ids=["files", "series"])
+@declared(SBX_FOLDER="moved")
 def test_a_new_folder_gets_snapshots_that_an_unfinished_run_of_0_3_lacks(
         tmp_path: Path, bound: dict[str, float]) -> None:
     shutil.unpack_archive(HERE / "stores-0.3.tar.xz", tmp_path)

@@ -5,19 +5,21 @@ from pathlib import Path
 import numpy as np
 
 from tests.release.stopped.make import HERE, wave
-from tests.support.mpirun import BUILD, needs_open_mpi, run
+from tests.support.mpirun import BUILD, declared, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 
 
 def test_a_removed_folder_of_0_5_gets_exact_positions(tmp_path: Path) -> None:
     shutil.unpack_archive(HERE / "0.5.tar.xz", tmp_path)
-    assert "nearest" in run(wave(tmp_path / "wave", 2)).stdout
+    with declared(SBX_FOLDER="moved"):
+        assert "nearest" in run(wave(tmp_path / "wave", 2)).stdout
     for name in "out", "archive":
         shutil.rmtree(tmp_path / "wave" / name)
     assert "nearest" not in run(wave(tmp_path / "wave", 2)).stdout
 
 
+@declared(SBX_FOLDER="moved")
 def test_a_new_folder_goes_on_from_a_stopped_run_with_nearest_nodes(tmp_path: Path) -> None:
     shutil.unpack_archive(HERE / "0.5.tar.xz", tmp_path)
     root = tmp_path / "wave"
@@ -25,6 +27,7 @@ def test_a_new_folder_goes_on_from_a_stopped_run_with_nearest_nodes(tmp_path: Pa
     assert "resuming from the checkpoint of step 60" in result.stderr and "nearest" in result.stdout
 
 
+@declared(SBX_FOLDER="moved")
 def test_a_new_folder_goes_on_from_an_exact_run_of_0_3(tmp_path: Path) -> None:
     """That release took the first 100 steps of exact.toml."""
     shutil.unpack_archive(HERE.parent / "exact-0.3.tar.xz", tmp_path)

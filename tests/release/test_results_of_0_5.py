@@ -9,15 +9,16 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
+from tests.support.mpirun import PYTHON, declared, mpirun, needs_open_mpi
 
 HERE = Path(__file__).parent / "v05"
 pytestmark = needs_open_mpi
 
 
 @pytest.mark.parametrize("folder, steps, total, given_up",
-                         [("out", 15, 25, 0), ("out", 30, 60, 15), ("new", 15, 25, 15)])
-def test_only_an_extension_or_a_new_folder_repeats_the_steps(
+                         [("out", 15, 25, 0), ("out", 30, 60, 15), ("new", 15, 25, 0)])
+@declared(SBX_FOLDER="moved")
+def test_only_an_extension_repeats_the_steps(
         folder: str, steps: int, total: int, given_up: int, tmp_path: Path) -> None:
     shutil.unpack_archive(HERE / "outputs.tar.xz", tmp_path)
     result = mpirun([PYTHON, HERE / "outputs.py", tmp_path / folder, str(steps),

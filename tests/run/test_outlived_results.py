@@ -5,10 +5,9 @@ from pathlib import Path
 import pytest
 
 from tests.checkpoint import folders
-from tests.support.mpirun import PYTHON, ROOT, mpirun, needs_open_mpi
+from tests.support.mpirun import needs_open_mpi
 
 pytestmark = needs_open_mpi
-OLD = ROOT / "tests/release/v04"
 # The ranks swap halves of an array in each step, which may lose bits.
 SWAP = """
     def swapping(run, w, seed=0):
@@ -189,37 +188,3 @@ def test_erased_frames_are_made_again_for_a_reader_that_starts_over(tmp_path: Pa
     assert told(program, tmp_path / "job", "always") != right
     folders.start(SWAP + program + TELL, tmp_path / "job", "off", code=75)
     assert told(program, tmp_path / "job", "off") == right
-
-
-def old_stores(root: Path) -> list[dict[str, str]]:
-    shutil.unpack_archive(OLD / "threshold.tar.xz", root)
-    stores = [{"SBX_STORE": str(root / f"threshold/store-m{machine}")} for machine in (1, 0)]
-    for store in stores:  # As a launcher's, it names the folder whose it is.
-        Path(store["SBX_STORE"], "tenants").write_text(">.\0runs/threshold-0\0;\n")
-    return stores
-
-
-def test_a_new_folder_repeats_the_forward_runs_of_an_older_release_s_job(tmp_path: Path) -> None:
-    shutil.unpack_archive(OLD / "threshold.tar.xz", tmp_path)
-    program = f"""
-    import runpy
-    store = os.environ.pop("SBX_STORE")
-    sys.argv = ["", "threshold", "4", "before"]
-    runpy.run_path("{OLD}/threshold.py")
-    os.environ["SBX_STORE"] = store
-    with sbx.exit_on_error(), open_run(words[0], 5, checkpoint_fingerprint="forward") as run:
-        run.protect_field("u", u, *where)
-        frames = sbx.Series(run, "frames", u.dtype, *where)
-        run.solve(**count(u), after_step=lambda n: frames.append(n, u))
-        assert (frames.read(3) == 3).all()
-        frames.erase()"""
-    for folder in "first", "second":
-        folders.start(program, tmp_path, folder)
-
-
-def test_a_new_folder_repeats_what_an_older_release_has_finished(tmp_path: Path) -> None:
-    stores = old_stores(tmp_path)
-    result = mpirun([PYTHON, OLD / "threshold.py", tmp_path / "new", "4", "after"], (1, 1), 0,
-                    *stores)
-    assert "an older sbx has finished it" in result.stderr
-    assert result.stdout.split() == ["4", "10"]

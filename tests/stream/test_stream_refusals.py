@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from tests.checkpoint.folders import start
-from tests.support.mpirun import needs_open_mpi
+from tests.support.mpirun import declared, needs_open_mpi
 
 pytestmark = needs_open_mpi
 MISTAKES = """
@@ -138,6 +138,7 @@ def test_two_teams_cannot_share_a_file(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("first_line", ["", 'del os.environ["SBX_STORE"]'], ids=["apart", "inside"])
+@declared(SBX_FOLDER="copied")
 def test_a_copy_takes_a_file_only_if_its_stores_hold_every_frame(tmp_path: Path,
                                                                  first_line: str) -> None:
     shot = f"    {first_line}{SHOT}"
@@ -150,6 +151,7 @@ def test_a_copy_takes_a_file_only_if_its_stores_hold_every_frame(tmp_path: Path,
     assert (tmp_path / "log").read_text() == "xxxxx"
 
 
+@declared(SBX_FOLDER="copied")
 def test_a_copied_folder_has_its_own_file(tmp_path: Path) -> None:
     start(SHOT, tmp_path, "a", "a/log", 3, "x")
     shutil.copytree(tmp_path / "a", tmp_path / "b")
@@ -192,6 +194,7 @@ def test_a_new_folder_does_not_follow_a_run_that_lacks_its_stream(tmp_path: Path
     assert (tmp_path / "b/log").read_text() == "xxx"
 
 
+@declared(SBX_FOLDER="moved")
 def test_absolute_paths_that_end_alike_are_different_streams(tmp_path: Path) -> None:
     program = """
     with sbx.exit_on_error(), open_run(words[0]) as run:

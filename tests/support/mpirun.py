@@ -1,10 +1,11 @@
 """Runs a program on pretended machines, under whichever MPI the build uses."""
 
+import contextlib
 import os
 import re
 import subprocess
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import pytest
@@ -25,6 +26,15 @@ Result = subprocess.CompletedProcess[str]
 
 needs_open_mpi = pytest.mark.skipif(
     "mpich" in MPIEXEC, reason="Debian builds this program for Open MPI")
+
+
+@contextlib.contextmanager
+def declared(**variables: str) -> Iterator[None]:
+    """Sets them for the starts within a `with`, or of the test that it decorates."""
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in variables.items():
+            patch.setenv(name, value)
+        yield
 
 
 def run(command: Command, code: int = 0) -> Result:

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 import segyio
 
-from tests.support.mpirun import BUILD, needs_open_mpi
+from tests.support.mpirun import BUILD, declared, needs_open_mpi
 from tests.wave.solver import (energies, exact_outputs, refusal, small_shot, solve, start, summary,
                                wait, write_run)
 
@@ -51,6 +51,7 @@ def test_a_long_run_resumes_on_other_boxes(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("compress", ["off", "always"])
+@declared(SBX_FOLDER="moved")
 def test_results_survive_the_first_machine(tmp_path: Path, compress: str) -> None:
     run = write_run(tmp_path, small_shot(compress=compress, **SAVING))
     stores = stores_in(tmp_path, "abc")
@@ -115,6 +116,7 @@ def test_a_resume_that_saves_nothing_still_writes_the_earlier_snapshots(tmp_path
     assert_same_results(out, solve(run, tmp_path / "truth", [1, 1]))
 
 
+@declared(SBX_FOLDER="moved")
 def test_another_build_goes_on_in_the_old_folder_and_in_a_new_one(
         tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     run = write_run(tmp_path, small_shot(**SAVING))
@@ -147,12 +149,15 @@ def test_nor_does_an_old_name_or_an_archive_cost_it_snapshots(tmp_path: Path, na
     first = solve(run, tmp_path / "out", [1, 1], stores, steps=60, snapshot_every_steps=0)
     if name == "out":
         first = first.rename(tmp_path / "moved")
-    code = HALTED if is_archived else 0  # The film is not let into the first run's archive.
+    if is_archived:  # The film is not let into the first run's archive.
+        assert "a new archive" in refusal(start(run, tmp_path / name, [1, 1], stores, steps=70))
+    own = {"archive": str(tmp_path / "own")} if is_archived else {}
     for steps in 70, 130:
-        wait(start(run, tmp_path / name, [1, 1], stores, steps=steps), code)
+        wait(start(run, tmp_path / name, [1, 1], stores, steps=steps, **own))
     film = summary(tmp_path / name)
     assert (film["first_step"], film["snapshot_steps"]) == (70, [50, 70, 100, 130])
-    wait(start(run, first, [1, 1], stores, snapshot_every_steps=0), code)
+    with declared(SBX_FOLDER="moved"):
+        wait(start(run, first, [1, 1], stores, snapshot_every_steps=0))
     assert summary(first)["first_step"] == 60
 
 
@@ -161,9 +166,11 @@ def test_another_runs_archive_fences_no_start_by_its_number(tmp_path: Path) -> N
     stores = stores_in(tmp_path, "ab")
     for steps in (60, 130):
         solve(run, tmp_path / "lossy", [1, 1], stores, steps=steps, compress="always")
-    assert "archive of its own" in wait(start(run, tmp_path / "exact", [1, 1], stores))
+    solve(run, tmp_path / "exact", [1, 1], stores, steps=10, archive=str(tmp_path / "own"))
+    assert "archive of its own" in wait(start(run, tmp_path / "exact", [1, 1], stores), HALTED)
 
 
+@declared(SBX_FOLDER="moved")
 def test_an_archive_that_is_all_that_is_left_resumes_with_other_snapshots(tmp_path: Path) -> None:
     run = write_run(tmp_path, small_shot(**SAVING, archive=str(tmp_path / "archive")))
     shutil.rmtree(solve(run, tmp_path / "out", [1, 1], stores_in(tmp_path, "ab"), steps=60))
@@ -171,6 +178,7 @@ def test_an_archive_that_is_all_that_is_left_resumes_with_other_snapshots(tmp_pa
     assert (summary(out)["first_step"], summary(out)["snapshot_steps"]) == (60, [50, 60, 99, 130])
 
 
+@declared(SBX_FOLDER="moved")
 def test_a_moved_folder_keeps_its_archive_with_other_snapshots(tmp_path: Path) -> None:
     run = write_run(tmp_path, small_shot(**SAVING, archive=str(tmp_path / "archive")))
     out = solve(run, tmp_path / "out", [1, 1], stores_in(tmp_path, "ab"), steps=60,
@@ -186,7 +194,7 @@ def test_an_archive_that_was_left_alone_is_not_taken_after_a_wipe(tmp_path: Path
     run = write_run(tmp_path, small_shot(**SAVING, archive=str(tmp_path / "archive")))
     stores = stores_in(tmp_path, "ab")
     shutil.rmtree(solve(run, tmp_path / "out", [1, 1], stores, snapshot_every_steps=0))
-    wait(start(run, out := tmp_path / "out", [1, 1], stores), HALTED)
+    out = solve(run, tmp_path / "out", [1, 1], stores, archive=str(tmp_path / "own"))
     results = exact_outputs(out)
     for store in stores:
         shutil.rmtree(store)
@@ -194,6 +202,7 @@ def test_an_archive_that_was_left_alone_is_not_taken_after_a_wipe(tmp_path: Path
     assert exact_outputs(out) == results
 
 
+@declared(SBX_FOLDER="moved")
 def test_a_trial_in_the_archive_does_not_hide_the_run_that_is_further(tmp_path: Path) -> None:
     run = write_run(tmp_path, small_shot(**SAVING))
     stores, archive = stores_in(tmp_path, "ab"), str(tmp_path / "archive")

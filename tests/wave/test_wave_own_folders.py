@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.mpirun import needs_open_mpi
+from tests.support.mpirun import declared, needs_open_mpi
 from tests.wave.solver import launch, refusal, small_shot, summary, wait, write_run
 
 pytestmark = needs_open_mpi
@@ -27,6 +27,7 @@ def summaries(root: Path) -> dict[str, int]:
 
 
 @pytest.mark.parametrize("has_written_again", [False, True])
+@declared(SBX_FOLDER="moved")
 def test_more_steps_need_a_new_folder_while_the_results_are_out_of_reach(
         tmp_path: Path, has_written_again: bool) -> None:
     wait(start_on(tmp_path, "abc", 20))

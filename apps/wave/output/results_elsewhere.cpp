@@ -98,7 +98,7 @@ void ResultsElsewhere::require_within_reach() const {
       throw sbx::Error(
           sbx::Exit::bad_input,
           fmt::format("the run's earlier results are in {} on {}, which has no ranks, and would "
-                      "pass for the new ones there. Give a new --out, which resumes the run. If "
+                      "pass for the new ones there. Give a new --out, and set SBX_FOLDER=moved. If "
                       "that disk is gone, you may instead delete {} on each machine",
                       out_.string(), note.machine, (out_ / kNotes).string()));
     }

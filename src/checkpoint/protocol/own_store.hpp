@@ -6,9 +6,6 @@
 
 namespace sbx::checkpoint {
 
-/// How often a start goes on to a newer checkpoint of a job that is running.
-inline constexpr int kMostCatchUps = 16;
-
 /// Has every rank go to the store of that run, or back to its folder's own.
 Task<> enter(const Cluster& cluster, std::optional<Entry> entry);
 
@@ -23,18 +20,12 @@ Task<bool> has_result(const Cluster& cluster, const StoresFound& seen, const Man
 /// be read, or a job that runs there has deleted the newest meanwhile.
 Task<bool> branch_off(Cluster& cluster, const StoresFound& seen, std::vector<SetId> checkpoints);
 
-/// Finds the run that the folder is known to be of, and returns what its stores hold. It branches
-/// off if another folder may have a claim on them.
+/// Enters the stores that `decide_folder` gives this start, and returns what they hold.
 Task<StoresFound> find_own_stores(Cluster& cluster);
 
 /// Refuses a start that would resume a run which only the folder's name or the archive leads to,
 /// unless it does not need a mark. It also refuses a folder that its run has left behind.
 Task<> require_marked_run(Cluster& cluster, const StoresFound& seen);
-
-/// The archive's furthest checkpoint, if this start could go on from it.
-Task<std::optional<Manifest>> furthest_in_archive(const Cluster& cluster, const StoresFound& seen);
-/// Whether that one has the steps of a checkpoint that the machines hold, or more.
-bool stands_for(const Settings& settings, const Manifest& archived, const SetId& held);
 
 /// After the claim: lets the other machines' own folders stand for the marks in rank 0's, and
 /// learns whether they have any.

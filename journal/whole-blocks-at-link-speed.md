@@ -1,5 +1,7 @@
 # Whole blocks at their links' speed
 
+> This was the first mend. [The second](whole-blocks-without-bursts.md) found the causes of the two faults at the end of this page.
+
 **The problem.** Raw is the yardstick and the fallback, and exact test steps send whole blocks too. On 128 separate machines such a step took 4.9 times what its bytes need.
 The rig showed the same once the link's timing was made wrong, as it often is: among many machines it read 0.42 to 1.6 times the truth.
 

@@ -30,7 +30,8 @@ In the new order, a clock of 0.3 or forgiven debts changed nothing: 1.80 and 1.7
 On 128 slabs a rank sends each peer one packet. TCP has no clock on such a connection, and sees a loss only by its timeout, which doubles.
 A rank that is late has all of its peers' packets already, and the pacer let it answer them at once. That overflows its own machine's queue. The lost packets make their receivers late for the next transpose, and those burst in turn. So lateness is handed on from step to step, and can grow.
 
-On the rig, with 32 machines of four ranks, BBR, packets of 60 kB and queues of 1 MB, 7,977 packets were dropped at their senders and 273 at their receivers. Steps took 1.3 to 2.3 times their bytes.
+On the rig, with 32 machines of four ranks, BBR, packets of 60 kB and queues of 1 MB, a build with 0.6's pacer had 7,977 packets dropped at their senders and 273 at their receivers. Its steps took 1.3 to 2.3 times their bytes.
+On 480 real machines, the first mend sent a tenth more bytes than it needed, and once all links were silent for 6 s. That fits a timeout that has doubled five times. Its steps took 2 to 3.8 times their bytes, and did not rise.
 **Neither the rig nor a simulation showed a steady rise over eight steps.** They showed the high level, and steps that hand it on. That this is the cause on the real machines is an inference.
 
 | Change | Why |
@@ -72,7 +73,28 @@ Runs of one variant differ by about 0.2, so the last two rows show nothing. In a
 | The same with deep queues | 1.02 | 1.02 | 1.01 |
 | Stalls, timed at 0.4, 1 and 4 | 2.4, 2.8, 26 | 2.8, 3.1, 7.9 | 1.58, 1.61, 1.98 |
 
-RIG
+### On the rig
+
+These are 32 machines of four ranks on four cores, at 8 MB/s, with stalls of 50 to 250 ms for 5% of the time. The bytes need 1.29 s, and the host was very busy. Each run ended with the same energy as the others of its length.
+
+| Mean step in s, and the worst | Before | Now |
+| --- | --- | --- |
+| Queues of 0.4 MB, against 0.6; one run of ten steps each | 2.67 (4.40) | 1.98 (2.55) |
+| Queues of 1 MB, against the first mend, in turns of four steps within one run | 1.82 (3.20) | 1.86 (2.95) |
+
+**So the rig shows a gain only with shallow queues,** and 1.5 times the bytes at best. Four ranks' least windows just fill 0.4 MB, so 4,421 packets were still dropped at their senders, against 9,280. Separate machines have not run this pacer.
+
+## Ranks that waited took the core
+
+On 480 machines with eight or nine ranks to a core, the busiest machine was 90% busy in raw steps. A rank there gets a parcel every 15 ms, and woke 35 times for each.
+A rank that awaits whole blocks from other machines now sleeps for a tenth of its window's time, up to 3 ms, and at most a 200th of the exchange's. Under half a millisecond, the usual naps stay.
+
+| Four machines of eight ranks on one core, at 25 MB/s: CPU ns for each byte sent | Before | Now |
+| --- | --- | --- |
+| Slabs | 16.7 | 11.3 |
+| Pencils | 18.2 | 10.9 |
+
+Each is one window of 8 s, and the links carried 24.1 to 24.5 MB/s in all four. Task switches are still the largest item, at 16%. Waits for transposes within a machine poll as before.
 
 ## Not built
 

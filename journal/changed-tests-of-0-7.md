@@ -53,6 +53,10 @@ This was a skim. It read the porters' lists of changed assertions, and searched 
 
 `Pacer.NeverStallsAndNeverOutrunsTheLinkWhenNothingArrives` held the clock of time between 0.5 and 0.8 of the timed speed. It now holds it between 0.1 and 0.2, since [that clock only starts the arrivals again](whole-blocks-at-link-speed.md). Its upper limit is stricter. The lower one is looser, so a new test asks what 0.6 failed: that a rank goes on within ten parcels' time when its arrivals stop, however much it has sent. The other cases now say that two ranks share the link, which keeps their windows.
 
+A second reader judged that weaker, since nothing then guarded the speed with a late peer. The three `AllToAll` tests now do. With deep queues, late peers may cost 5% besides their delay, which 0.6 meets too. In each of the three, 0.6's pacer fails some other case.
+`Pacer.CatchesUp...` holds a late rank between 1 and 1.3 times the link's speed. The old floor of 0.5 for a rank that receives nothing cannot come back: [that speed floods the queues](whole-blocks-without-bursts.md).
+An all-to-all's window now has 1.5 latencies, and not 3. So two cases give a longer latency to reach a like window, and the old case is kept for lumps.
+
 ## Edge modes under `auto`, and the ladder's certificate
 
 `test_round_off_in_a_layer_is_no_bend_and_no_edit` now sets `compress = "always"`. Its small grid goes by edge modes, which [`auto` no longer takes on a fast link](auto.md#edge-modes-wait-for-their-checks-too). Its assertions are the same.

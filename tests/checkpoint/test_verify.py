@@ -5,6 +5,7 @@ from pathlib import Path
 
 from tests.checkpoint.folders import COUNTER, exported, start
 from tests.checkpoint.test_readers import exported_step, made, sbx, site, stores_in
+from tests.support.mpirun import declared
 from tests.wave import solver
 
 __all__ = ["made", "site"]
@@ -158,6 +159,7 @@ def test_a_folder_that_fetches_its_result_from_the_archive_is_that_runs(site: Pa
     assert exported(site, "shot", stores=".").max() == 5
 
 
+@declared(SBX_FOLDER="moved")
 def test_a_moved_folder_that_is_stopped_as_it_opens_keeps_its_archive(site: Path) -> None:
     options = "checkpoint_archive=tape", "checkpoint_fingerprint=a"
     start(COUNTER, site, "old", 5, -1, *options)

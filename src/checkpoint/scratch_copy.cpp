@@ -89,9 +89,8 @@ void require_read(const std::optional<Error>& error) {
   throw Error(*error);
 }
 
-/// The job is queued at once, and needs no task to wait for it.
-Task<> discard(Disks& disks, ScratchFile& copy) {
-  return disks.run(Place::machine, &Store::discard, std::exchange(copy.file, {}), std::uint64_t{0});
+void discard(Disks& disks, ScratchFile& copy) {
+  disks.leave(Place::machine, &Store::discard, std::exchange(copy.file, {}), std::uint64_t{0});
 }
 
 /// Sends what `give` returns to one rank, up to the first that is empty, and hands `take` what
@@ -156,7 +155,10 @@ Task<bool> ScratchSpace::vacate() {
       segment.bytes = co_await read;
       segment.offset.reset();
     }
-    if (!copy->file.empty()) co_await discard(disks, *copy);
+    if (copy->file.empty()) continue;
+    auto freed =
+        disks.run(Place::machine, &Store::discard, std::exchange(copy->file, {}), std::uint64_t{0});
+    co_await freed;
   }
   co_return count_ > 0;
 }
@@ -210,8 +212,7 @@ ScratchCopy::ScratchCopy(ScratchSpace* scratch_space, std::span<const std::byte>
 
 ScratchCopy::~ScratchCopy() {
   if (copy_ && copy_->borrowed_bytes > 0) scratch_space_->borrowed_bytes_ -= copy_->borrowed_bytes;
-  if (copy_ && !copy_->file.empty())
-    std::ignore = discard(scratch_space_->participant_->disks(), *copy_);
+  if (copy_ && !copy_->file.empty()) discard(scratch_space_->participant_->disks(), *copy_);
 }
 
 std::optional<Error> ScratchCopy::load_segment(std::size_t number,
@@ -293,7 +294,7 @@ Spares::Spares(ScratchSpace& scratch_space, const comm::Communicator& comm,
       const auto offset = kept.empty() ? 0 : kept.back().offset.value() + kept.back().size;
       if (disk_works) kept.push_back({{}, offset, std::ssize(part), base::checksum(part)});
       if (!disk_works && !one.copy->file.empty())
-        std::ignore = discard(scratch_space.participant_->disks(), *one.copy);
+        discard(scratch_space.participant_->disks(), *one.copy);
     };
     trade(
         comm, one.holder, [&] { return given < own.size() ? *own[given++] : Buffer(); }, one.ward,
@@ -303,8 +304,7 @@ Spares::Spares(ScratchSpace& scratch_space, const comm::Communicator& comm,
 
 Spares::~Spares() {
   for (const Round& round : rounds_) {
-    if (!round.copy->file.empty())
-      std::ignore = discard(scratch_space_->participant_->disks(), *round.copy);
+    if (!round.copy->file.empty()) discard(scratch_space_->participant_->disks(), *round.copy);
   }
 }
 

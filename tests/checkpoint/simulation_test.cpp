@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <cstdlib>
 
 #include "simulation/schedule.hpp"
@@ -341,10 +342,13 @@ TEST_P(AtScale, NoRankTalksToManyAndOnlyRecordsGrowWithTheSquare) {
   // roster of the old list and the new comes first.
   for (const auto& [job, lists] : {std::pair(&saver, 1), std::pair(&restorer, 3)}) {
     const auto records = manifest_bytes + lists * list_bytes;
-    std::printf("manifest %ld B; %ld B sent; at most %zu peers\n", manifest_bytes,
-                job->bytes_between_machines(), job->most_peers());
+    std::printf("manifest %ld B; %ld B sent, %ld by one rank; at most %zu peers\n", manifest_bytes,
+                job->bytes_between_machines(), job->most_bytes_sent(), job->most_peers());
     EXPECT_LT(job->bytes_between_machines(), records * machines + 5000 * ranks);
     EXPECT_LT(job->most_peers(), 100);
+    // The wide tree would have rank 0 send the manifest over 30 times.
+    EXPECT_LT(job->most_bytes_sent(),
+              manifest_bytes * std::log2(machines) + (200 + 150 * lists) * ranks);
   }
 }
 

@@ -13,25 +13,28 @@ constexpr std::size_t kRemembered = 256;
 /// subtree's answers.
 constexpr double kTimeoutShare = 0.95;
 
-/// In base `kFanOut`, the last digit that is not 0 becomes 0.
-int parent_of(int machine) {
-  std::int64_t unit = kFanOut;
-  while (machine > 0 && machine % unit == 0) unit *= kFanOut;
-  return static_cast<int>(machine - machine % unit);
-}
+/// From here on, its copies take a link of 25 MB/s longer than the further hops do.
+constexpr std::size_t kLongBytes = 32 << 10;
 
-}  // namespace
-
-CallTree call_tree(const Placement& placement) {
-  CallTree parents(placement.rank_count());
+/// In this base, the last digit of a machine's number that is not 0 becomes 0.
+std::vector<int> parents_in(const Placement& placement, int base) {
+  std::vector<int> parents(placement.rank_count());
   if (placement.rank_count() <= kFanOut) return parents;
   const auto& machines = placement.machines();
   for (int m = 0; m < std::ssize(machines); ++m) {
     const int first = machines[m].ranks.front();
     for (const int rank : machines[m].ranks) parents[rank] = first;
-    parents[first] = machines[parent_of(m)].ranks.front();
+    std::int64_t unit = base;
+    while (m > 0 && m % unit == 0) unit *= base;
+    parents[first] = machines[m - m % unit].ranks.front();
   }
   return parents;
+}
+
+}  // namespace
+
+CallTree call_tree(const Placement& placement) {
+  return {parents_in(placement, kFanOut), parents_in(placement, 2)};
 }
 
 Calls::Calls(World& world, Scheduler& scheduler, int rank, Handler handler)
@@ -56,17 +59,22 @@ void Calls::deliver(int sender, std::span<const std::byte> message) {
 
 void Calls::join(std::shared_ptr<const CallTree> tree) {
   tree_ = std::move(tree);
-  const CallTree& parents = *tree_;
-  if (std::ssize(parents) <= kFanOut) return;
-  for (int peer = 0; peer < std::ssize(parents); ++peer) {
-    if (peer != rank_ && (parents[peer] == rank_ || peer == parents[rank_]))
+  const auto& [wide, binomial] = *tree_;
+  if (std::ssize(wide) <= kFanOut) return;
+  for (int peer = 0; peer < std::ssize(wide); ++peer) {
+    const auto is_linked = [&](const std::vector<int>& parents) {
+      return parents[peer] == rank_ || peer == parents[rank_];
+    };
+    if (peer != rank_ && (is_linked(wide) || is_linked(binomial)))
       world_->send(peer, to_bytes(Message(Answers{})), Traffic::control);
   }
 }
 
-int Calls::next_hop(int target) const {
-  for (int hop = target; tree_ && hop > rank_; hop = tree_->at(hop)) {
-    if (tree_->at(hop) == rank_) return hop;
+int Calls::next_hop(int target, const Call& call) const {
+  if (!tree_) return target;
+  const std::vector<int>& parents = call.shared.size() < kLongBytes ? tree_->wide : tree_->binomial;
+  for (int hop = target; hop > rank_; hop = parents.at(hop)) {
+    if (parents.at(hop) == rank_) return hop;
   }
   return target;
 }
@@ -87,7 +95,7 @@ Task<std::vector<Calls::Answer>> Calls::spread(Call call, double deadline_s) {
   // The largest subtrees come first, and this rank's own work last.
   std::map<int, std::vector<std::size_t>, std::greater<>> by_hop;
   for (std::size_t i = 0; i < targets.size(); ++i)
-    by_hop[targets.size() == 1 ? targets[i].rank : next_hop(targets[i].rank)].push_back(i);
+    by_hop[targets.size() == 1 ? targets[i].rank : next_hop(targets[i].rank, call)].push_back(i);
   std::vector<Task<std::vector<Answer>>> branches;
   std::vector<std::size_t> order;
   for (const auto& [hop, places] : by_hop) {

@@ -1,4 +1,4 @@
-// Requests and their replies. A call to many ranks spreads over one fixed tree, so a rank talks to
+// Requests and their replies. A call to many ranks spreads over a fixed tree, so a rank talks to
 // a few others and is sent only what its subtree needs.
 #pragma once
 
@@ -33,7 +33,12 @@ template <class R>
 using Replies = std::vector<Reply<typename R::Reply>>;
 
 /// The parent of each rank, which is a lower one.
-using CallTree = std::vector<int>;
+struct CallTree {
+  std::vector<int> wide;
+  /// For a long request that all share, such as a manifest. It leaves each machine few times.
+  std::vector<int> binomial;
+  static auto fields(auto& s) { return std::tie(s.wide, s.binomial); }
+};
 /// It joins the machines' first ranks, and those their others, so a call enters each machine once.
 CallTree call_tree(const Placement& placement);
 
@@ -132,7 +137,7 @@ class Calls {
   Task<std::vector<Answer>> answer(Buffer request, double deadline_s);
   Task<std::vector<Answer>> forward(int hop, Call call, double deadline_s);
   /// The child that leads to `target`, or else the target.
-  int next_hop(int target) const;
+  int next_hop(int target, const Call& call) const;
   Task<> serve(int sender, Call call);
 
   World* world_;

@@ -56,7 +56,10 @@ class Job::Rank final : public World {
   void send(int rank, Buffer message, Traffic /*traffic*/) override {
     Rank& to = *job_.ranks_[rank];
     peers.insert(rank);
-    if (to.machine != machine) job_.bytes_between_machines_ += std::ssize(message);
+    if (to.machine != machine) {
+      job_.bytes_between_machines_ += std::ssize(message);
+      job_.most_bytes_sent_ = std::max(job_.most_bytes_sent_, bytes_sent += std::ssize(message));
+    }
     if (site_.chance(site_.loss_rate) || (machine < site_.cut && to.machine >= site_.cut)) return;
     const auto shared = std::make_shared<Buffer>(std::move(message));
     do {
@@ -85,6 +88,7 @@ class Job::Rank final : public World {
   Box box;
   std::vector<Stamp> loaded;
   std::set<int> peers;
+  std::int64_t bytes_sent = 0;
   double stalled_until_s = 0;  ///< The machine's other ranks go on writing.
   Participant participant;
 

@@ -81,6 +81,8 @@ class Job {
   const std::optional<Manifest>& anchor() const { return coordinator_->anchor(); }
 
   std::int64_t bytes_between_machines() const { return bytes_between_machines_; }
+  /// By one rank to other machines.
+  std::int64_t most_bytes_sent() const { return most_bytes_sent_; }
   std::size_t most_peers() const;
   std::int64_t reads() const { return reads_; }
   /// The system calls that may have changed a file or a folder.
@@ -108,6 +110,7 @@ class Job {
   std::map<const Disk*, Disk::CachedNames> cached_names_;
   std::int64_t serial_ = 0;
   std::int64_t bytes_between_machines_ = 0;
+  std::int64_t most_bytes_sent_ = 0;
   std::int64_t reads_ = 0;
   std::int64_t changes_ = 0;
   std::int64_t pauses_ = 0;

@@ -1,1 +1,2 @@
-sbx_commands(SOURCES command.cpp forecast.cpp LINK sbx_wave sbx_layout)
+sbx_commands(SOURCES command.cpp forecast.cpp scaling.cpp trial.cpp
+  LINK sbx_wave sbx_layout sbx_report sbx_store)

@@ -1,17 +1,22 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include <cmath>
 #include <memory>
 #include <nlohmann/json.hpp>
-#include <tuple>
 
 #include "cli/command.hpp"
 #include "forecast.hpp"
+#include "scaling.hpp"
 
 namespace sbx::cli {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Forecast, slabs, values, bits, memory_bytes, link_s, cpu_s,
                                    messages_s, step_s, checkpoint_bytes, save_s, series_bytes,
                                    checks_s, total_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prediction, step_s, link_s, start_s, checks_s, steps_s, looks_s,
+                                   saves_s, audit_s, verdict_s, finish_s, total_s, checkpoint_bytes,
+                                   result_bytes, doubts)
 
 namespace {
 
@@ -21,7 +26,8 @@ dt_s = 1
 model = { kind = "basin" })";
 
 struct Arguments {
-  std::filesystem::path run_file;
+  std::vector<std::filesystem::path> paths;  ///< A run file, or trials.
+  std::vector<std::filesystem::path> stores;
   std::vector<std::string> overrides;
   Work work;
   Cluster cluster;
@@ -65,13 +71,98 @@ void print_table(const Forecast& raw, const Forecast& sbx) {
              raw.total_s / sbx.total_s);
 }
 
-int plan(const Arguments& arguments) {
-  const auto& cluster = arguments.cluster;
-  if (cluster.ranks < cluster.machines) {
+void print_table(const Size& size, const Prediction& run) {
+  fmt::print("{} cells for {} steps, on {} machines with {} ranks\n\n", fmt::join(size.grid, " x "),
+             size.steps, size.machines, size.ranks);
+  const auto row = [&](const char* name, double value, const auto& units) {
+    if (value > 0) fmt::print("{:<26}{:>12}\n", name, in_units(value, units));
+  };
+  row("late step", run.step_s, kSeconds);
+  row("  its bytes on the link", run.link_s, kSeconds);
+  row("time to result", run.total_s, kSeconds);
+  for (const auto& [name, seconds] : {std::pair("  start", run.start_s),
+                                      {"  checks", run.checks_s},
+                                      {"  steps", run.steps_s},
+                                      {"  looks", run.looks_s},
+                                      {"  saves", run.saves_s},
+                                      {"  audit", run.audit_s},
+                                      {"  verdict", run.verdict_s},
+                                      {"  finish", run.finish_s}})
+    row(name, seconds, kSeconds);
+  row("checkpoint, one copy", run.checkpoint_bytes, kBytes);
+  row("last checkpoint, one copy", run.result_bytes, kBytes);
+  fmt::print("\nThis is a projection; docs/plan.md gives its errors.\n");
+  for (const std::string& doubt : run.doubts) fmt::print("Note: {}.\n", doubt);
+}
+
+void check_ranks(int ranks, int machines) {
+  if (ranks < machines)
     throw wave::bad_input("--ranks counts all ranks, so it must be at least --machines");
+}
+
+/// What is not given is as in the last trial.
+Target target_of(const Arguments& arguments, const Size& trial) {
+  constexpr std::array kKeys{"grid", "steps", "checkpoint_every_s", "checkpoint_every_steps"};
+  for (const std::string& word : arguments.overrides) {
+    if (std::ranges::count(kKeys, word.substr(0, word.find_first_of(" ="))) > 0) continue;
+    throw wave::bad_input("with a trial, --set takes only {}. To change {}, take another trial",
+                          fmt::join(kKeys, ", "), word);
   }
+  const auto text = fmt::format("{}\ngrid = [{}]\nsteps = {}", kNoRunFile,
+                                fmt::join(trial.grid, ", "), trial.steps);
+  const auto settings = wave::parse_settings(text, "--set", arguments.overrides);
+  if (settings.steps < 1) throw wave::bad_input("--set steps must be 1 or more");
+  const Cluster& given = arguments.cluster;
+  const int machines = given.machines > 0 ? given.machines : trial.machines;
+  const int ranks = given.ranks > 0
+                        ? given.ranks
+                        : static_cast<int>(std::int64_t{trial.ranks} * machines / trial.machines);
+  check_ranks(ranks, machines);
+  // A machine's link is shared by its ranks, however many they are.
+  const double link = given.link_mb_s > 0 ? 1e6 * given.link_mb_s
+                                          : trial.link_bytes_per_s * trial.ranks / trial.machines *
+                                                machines / ranks;
+  return {{settings.problem.grid, settings.steps, machines, ranks, link},
+          settings.options.checkpoint,
+          given.cores};
+}
+
+int plan_from_trials(const Arguments& arguments, const CLI::App& app) {
+  constexpr std::array kOptions{"paths",   "--store", "--set",  "--machines",
+                                "--ranks", "--cores", "--link", "--json"};
+  for (const CLI::Option* option : app.get_options()) {
+    if (option->count() > 0 && std::ranges::count(kOptions, option->get_name()) == 0)
+      throw wave::bad_input("the trial shows what {} would say; leave it out", option->get_name());
+  }
+  std::vector<Trial> trials;
+  for (const auto& folder : arguments.paths) trials.push_back(read_trial(folder, arguments.stores));
+  const Target target = target_of(arguments, trials.back().size);
+  const Prediction run = predict(trials, target);
+  if (arguments.json) {
+    const auto replace = nlohmann::json::error_handler_t::replace;
+    fmt::print("{}\n", nlohmann::json(run).dump(2, ' ', false, replace));
+  } else {
+    print_table(target.size, run);
+  }
+  return 0;
+}
+
+int plan(const Arguments& arguments, const CLI::App& app) {
+  const auto& paths = arguments.paths;
+  if (paths.size() > 1 || !arguments.stores.empty() || (!paths.empty() && is_directory(paths[0]))) {
+    if (paths.empty()) throw wave::bad_input("name the trial's output folder beside --store");
+    return plan_from_trials(arguments, app);
+  }
+  const std::filesystem::path file = paths.empty() ? "" : paths[0];
+  if (!file.empty() && !exists(file))
+    throw wave::bad_input("{} is neither a trial's folder nor a run file", file.string());
+  for (const char* name : {"--machines", "--ranks", "--link"}) {
+    if (app.count(name) == 0) throw wave::bad_input("{} is required, with no trial", name);
+  }
+  const auto& cluster = arguments.cluster;
+  check_ranks(cluster.ranks, cluster.machines);
   Work work = arguments.work;
-  const auto& [file, overrides] = std::tie(arguments.run_file, arguments.overrides);
+  const auto& overrides = arguments.overrides;
   work.settings = file.empty() ? wave::parse_settings(kNoRunFile, "--set", overrides)
                                : wave::parse_settings(wave::read_run_file(file), file, overrides);
   const auto raw = forecast_raw(work, cluster);
@@ -88,14 +179,21 @@ Action define(CLI::App& app) {
   auto arguments = std::make_shared<Arguments>();
   auto& cluster = arguments->cluster;
   const auto count = [&](const char* name, int& value, const char* help) {
-    app.add_option(name, value, help)->required()->check(CLI::Range(1, 1 << 16));
+    app.add_option(name, value, help)->check(CLI::Range(1, 1 << 16));
   };
   const auto rate = [&](const char* name, auto& value, const char* help) {
-    return app.add_option(name, value, help)->check(CLI::Range(1e-3, 1e9).description(""));
+    const auto refuse_nan = [](const std::string& text) {
+      return std::isnan(std::strtod(text.c_str(), nullptr)) ? "give a number" : "";
+    };
+    return app.add_option(name, value, help)
+        ->check(CLI::Range(1e-3, 1e9).description(""))
+        ->check(refuse_nan);
   };
-  app.add_option(
-      "run_file", arguments->run_file,
-      "A run file of sbx-wave, whose model is not read. With none, --set grid and steps");
+  app.add_option("paths", arguments->paths,
+                 "The output folders or stores of short runs of your program. Or a run file of "
+                 "sbx-wave, whose model is not read. With neither, --set grid and steps");
+  app.add_option("--store", arguments->stores, "The trials' stores, if they lie elsewhere")
+      ->allow_extra_args(false);
   app.add_option("--set", arguments->overrides, "KEY=VALUE overrides the run file")
       ->allow_extra_args(false);
   auto& work = arguments->work;
@@ -114,7 +212,7 @@ Action define(CLI::App& app) {
   count("--ranks", cluster.ranks, "In all");
   app.add_option("--cores", cluster.cores, "Of a machine; by default one for each rank")
       ->check(CLI::Range(1, 1 << 16));
-  rate("--link", cluster.link_mb_s, "The network's MB/s for each rank, each way")->required();
+  rate("--link", cluster.link_mb_s, "The network's MB/s for each rank, each way");
   rate("--disk", cluster.disk_mb_s, "The stores' MB/s for each rank")->capture_default_str();
   rate("--compute-ns", cluster.compute_ns, "A core's time for a grid point and 2 FFTs, in float32")
       ->capture_default_str();
@@ -125,10 +223,11 @@ Action define(CLI::App& app) {
       ->capture_default_str();
   rate("--bits", cluster.bits, "Bits a value between machines, if a short run has measured them");
   app.add_flag("--json", arguments->json, "Print JSON");
-  return [arguments] { return plan(*arguments); };
+  return [arguments, &app] { return plan(*arguments, app); };
 }
 
-const Command kPlan("plan", "Predict a run's memory and time, raw and compressed", define);
+const Command kPlan("plan", "Predict a run's time and checkpoints, from a trial or a run file",
+                    define);
 
 }  // namespace
 }  // namespace sbx::cli

@@ -50,6 +50,13 @@ struct Forecast {
   double total_s = 0;
 };
 
+/// The link and the cores work at once for most of a step, but not at its turns.
+double overlapped(double link_s, double work_s);
+double looks_in(std::int64_t steps);
+/// For each value, once the waves have filled their box.
+double bits_of_a_filled_checkpoint(double tolerance,
+                                   double of_a_restart = CheckpointOptions{}.tolerance);
+
 Forecast forecast_raw(const Work& work, const Cluster& cluster);
 
 /// With the run file's settings. Exchanges go raw where that is faster.

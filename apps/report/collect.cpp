@@ -262,6 +262,10 @@ json row_of(const Run& shot) {
 
 }  // namespace
 
+std::set<fs::path> stores_of_run(const Source& source) {
+  return find_run(source, stores_of(source)).stores;
+}
+
 json collect(const Source& source) {
   const Survey stores = stores_of(source);
   if (const auto shots = find_shots(source, stores); !shots.empty()) {

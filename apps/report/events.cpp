@@ -26,23 +26,6 @@ bool is_result(const json& name) {
          name == "machines_timed";
 }
 
-/// The points of the steps that count. A restart or a second pass replaces those from its own on.
-std::map<double, json> points_in(const std::vector<json>& events) {
-  std::map<double, json> points;
-  for (const json& event : events) {
-    if (event.at("event") != "progress" || event.at("steps_done").empty()) continue;
-    const json& steps = event.at("steps_done");
-    points.erase(points.lower_bound(steps.front()), points.end());
-    for (std::size_t i = 0; i < steps.size(); ++i) {
-      json& point = points[steps[i]] = {{"step", steps[i]}};
-      for (const auto& [key, column] : event.items()) {
-        if (column.is_array()) point[key] = column.at(i);
-      }
-    }
-  }
-  return points;
-}
-
 json gather_in(const json& audit) {
   json gather{{"step_stride", audit.at("step_stride")},
               {"receiver_stride", audit.at("receiver_stride")}};
@@ -57,7 +40,7 @@ json gather_in(const json& audit) {
 }  // namespace
 
 // Every machine logs the same events, so each is kept with its earliest time.
-std::vector<json> read_events(const std::set<fs::path>& stores) {
+std::vector<json> read_events(const std::set<fs::path>& stores, Saves saves) {
   std::map<std::tuple<json, json, json, json>, json> unique;
   for (const auto& store : stores) {
     std::ifstream file(store / sbx::checkpoint::kEventsName);
@@ -68,7 +51,8 @@ std::vector<json> read_events(const std::set<fs::path>& stores) {
       if (!is_milestone(event["event"]) && !is_result(event["event"])) continue;
       auto& kept =
           unique[{event["incarnation"], event["step"], event["event"],
-                  json::array({event.value("phase", json()), event.value("test_steps", json())})}];
+                  json::array({event.value("phase", json()), event.value("test_steps", json()),
+                               saves == Saves::all ? event.value("checkpoint", json()) : json()})}];
       if (kept.is_null() || event["time"] < kept["time"]) kept = event;
     }
   }
@@ -77,6 +61,22 @@ std::vector<json> read_events(const std::set<fs::path>& stores) {
   for (const auto& [key, event] : unique) events.push_back(event);
   std::ranges::sort(events, {}, [](const json& event) { return event["time"].get<double>(); });
   return events;
+}
+
+std::map<double, json> points_in(const std::vector<json>& events) {
+  std::map<double, json> points;
+  for (const json& event : events) {
+    if (event.at("event") != "progress" || event.at("steps_done").empty()) continue;
+    const json& steps = event.at("steps_done");
+    points.erase(points.lower_bound(steps.front()), points.end());
+    for (std::size_t i = 0; i < steps.size(); ++i) {
+      json& point = points[steps[i]] = {{"step", steps[i]}};
+      for (const auto& [key, column] : event.items()) {
+        if (column.is_array()) point[key] = column.at(i);
+      }
+    }
+  }
+  return points;
 }
 
 json milestones(const std::vector<json>& events) {

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,9 @@ struct Source {
 /// the events in that run's stores. Either kind may be missing, but not both. For a folder of
 /// several runs, it has a row for each in `runs`.
 nlohmann::json collect(const Source& source);
+
+/// Those of the one run that `source` means. None if it has no store.
+std::set<std::filesystem::path> stores_of_run(const Source& source);
 
 std::string render(const nlohmann::json& data);
 

@@ -1,0 +1,110 @@
+"""`sbx plan` on the events of trials: made up, against arithmetic done by hand, and real."""
+import json
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+BASIN = Path(__file__).resolve().parents[2] / "examples/basin.toml"
+STEPS, STEP_S, SENT = 400, 0.1, 1e6
+SAVE = {"event": "checkpoint_saved", "bytes_raw": 32e6}
+
+
+def write_trial(folder: Path, machines: int = 4, side: int = 128, slower: float = 1,
+                sent: float = SENT, verdict: str | None = "balanced", sweep: int = 0) -> Path:
+    steps = list(range(10, STEPS + 1, 10))
+    events: list[dict[str, Any]] = [
+        {"event": "run_started", "step": 0, "ranks": 2 * machines, "machines": machines},
+        {"event": "checked", "step": 0, "lossy_uses": 3, "lossy_checkpoints": 1,
+         "test_steps": 500, "has_sweep": sweep},
+        {**SAVE, "step": 200, "checkpoint": "a", "bytes": 2e6, "error_energy": 1.0},
+        {**SAVE, "step": STEPS, "checkpoint": "b", "bytes": 4e6, "error_energy": 1.0},
+        {"event": "progress", "step": STEPS, "tolerance": 1e-3, "steps_done": steps,
+         "link_bytes_per_s": machines * 50e6, "step_s_p50": [slower * STEP_S] * len(steps),
+         "bytes_sent": [sent * n for n in steps], "bytes_raw": [4e7 * n for n in steps],
+         "in_checks_s": 20, "in_steps_s": 1.1 * slower * STEP_S * STEPS, "in_saves_s": 2,
+         "in_verdict_s": 50 if verdict == "twin" else 1}]
+    if verdict:
+        events += [{"event": "judged", "step": STEPS, "verdict": verdict},
+                   {**SAVE, "step": STEPS, "checkpoint": "c", "bytes": 25e6, "error_energy": 0},
+                   {"event": "run_finished", "step": STEPS}]
+    folder.mkdir()
+    (folder / "events.jsonl").write_text("".join(
+        json.dumps({"time": 1e9 + n, "incarnation": 1, **event}) + "\n"
+        for n, event in enumerate(events)))
+    (folder / "summary.json").write_text(
+        json.dumps({"grid": [side, side, 128], "precision": "float32"}))
+    return folder
+
+
+def run_plan(*words: object) -> "subprocess.CompletedProcess[str]":
+    return subprocess.run(["sbx", "plan", *map(str, words)], capture_output=True, text=True,
+                          timeout=120)
+
+
+def plan(*words: object) -> Any:
+    result = run_plan(*words, "--json")
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)
+
+
+def test_more_steps_lengthen_only_what_grows_with_them(tmp_path: Path) -> None:
+    longer = plan(write_trial(tmp_path / "a"), "--set=steps=4000", "--set=checkpoint_every_steps=500")
+    wanted = {"step_s": STEP_S, "steps_s": 440, "checks_s": 20, "verdict_s": 1, "saves_s": 8,
+              "result_bytes": 25e6, "checkpoint_bytes": 32e6 * 7.3 / 32}
+    assert {key: longer[key] for key in wanted} == pytest.approx(wanted) and not longer["doubts"]
+    costly = plan(write_trial(tmp_path / "b", verdict="twin", sweep=1), "--set=steps=4000")
+    assert (costly["verdict_s"], costly["checks_s"]) == pytest.approx((500, 20 * (0.2 + 8)))
+
+
+def test_the_same_blocks_on_more_machines_take_what_the_trials_show(tmp_path: Path) -> None:
+    few, more = write_trial(tmp_path / "a"), write_trial(tmp_path / "b", 16, 256, 1.2, 5 * SENT)
+    larger = "--machines=256", "--set=grid=[1024,1024,128]"
+    alone = plan(few, *larger)
+    assert alone["step_s"] == pytest.approx(STEP_S, 1e-3) and "second trial" in alone["doubts"][0]
+    assert alone["checkpoint_bytes"] == pytest.approx(64 * 4e6)
+    assert plan(few, more, *larger)["step_s"] == pytest.approx(STEP_S * 1.2**3, 1e-2)
+
+
+def test_a_starved_link_sets_the_step(tmp_path: Path) -> None:
+    assert plan(write_trial(tmp_path / "a"), "--link=0.1")["step_s"] == pytest.approx(
+        SENT / 8 / 0.1e6, 1e-2)
+
+
+def test_a_trial_with_no_verdict_gets_a_long_one_and_a_note(tmp_path: Path) -> None:
+    unproved = plan(write_trial(tmp_path / "a", verdict=None))
+    assert unproved["verdict_s"] > STEPS * STEP_S and "did not pass" in unproved["doubts"][0]
+
+
+@pytest.mark.parametrize("option, words", [
+    ("--set=tolerance=1e-2", "another trial"), ("--arrays=3", "leave it out"),
+    ("--set=steps=0", "steps"), ("--set=grid=[1,2]", "grid"), ("--link=nan", "--link"),
+    ("--machines=0", "--machines"), ("--ranks=2", "at least"), ("absent", "absent")])
+def test_bad_input_is_refused(tmp_path: Path, option: str, words: str) -> None:
+    result = run_plan(write_trial(tmp_path / "a"), option)
+    assert result.returncode == 64 and words in result.stderr
+
+
+def test_events_that_are_no_trials_are_refused(tmp_path: Path) -> None:
+    assert "--store" in run_plan(tmp_path).stderr
+    log = write_trial(tmp_path / "a") / "events.jsonl"
+    whole = log.read_text()
+    for damaged in whole[:400], whole.replace('"bytes_sent"', '"x"'), whole.replace("0.1", '"a"'):
+        log.write_text(damaged)
+        assert run_plan(tmp_path / "a").returncode == 64
+
+
+def test_a_real_trial_is_found_by_its_output_folder_and_predicts_itself(tmp_path: Path) -> None:
+    subprocess.run(["sbx", "run", "--machines=2", "--ranks=2", "--store", tmp_path / "stores", "--",
+                    "sbx-wave", BASIN, "--out", tmp_path / "out", "--set", "compress=always"],
+                   check=True, timeout=300)
+    (tmp_path / "out/summary.json").unlink()
+    events = list(map(json.loads, (tmp_path / "stores/machine0/events.jsonl").open()))
+    last = [event for event in events if event["event"] == "progress"][-1]
+    itself = plan(tmp_path / "out")
+    for phase in "checks", "steps", "looks", "audit", "verdict":
+        assert itself[phase + "_s"] == pytest.approx(last[f"in_{phase}_s"], 0.25)
+    saved = [event["bytes"] for event in events if event["event"] == "checkpoint_saved"]
+    assert itself["result_bytes"] == saved[-1] and itself["checkpoint_bytes"] == max(saved[:-1])
+    assert "48 x 32 x 40 cells" in run_plan(tmp_path / "stores").stdout

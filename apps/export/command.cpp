@@ -205,7 +205,7 @@ void write_segy(const Path& path, const TraceTable& table, Geometry geometry,
   std::vector<std::string> lines{
       "Traces from sbx export, one for each receiver, in the order of their numbers",
       fmt::format("Time step {} s", geometry.dt_s),
-      has_zero ? "The first sample, at time 0, was not recorded. It is 0, as in a run from rest"
+      has_zero ? "The sample at time 0 was not recorded. It is 0, as in a run from rest"
                : "The first sample was read after the first step",
       has_positions ? "Coordinates in metres. Elevation is -z" : "The positions are unknown"};
   constexpr std::size_t kLine = 76;
@@ -377,6 +377,8 @@ void check_options(const Arguments& arguments) {
     throw Error(Exit::bad_input, "--dt takes a number of seconds over 0");
   if (!spacing.empty() && (spacing.size() != 3 || !std::ranges::all_of(spacing, is_size)))
     throw Error(Exit::bad_input, "--spacing takes three lengths over 0, such as 40,40,12.5");
+  if (std::error_code ignored; is_directory(arguments.out, ignored))
+    throw Error(Exit::bad_input, arguments.out.string() + " is a folder; name a file in it");
   const std::string name = arguments.out.filename();
   const auto is_odd = [](unsigned char each) { return each < ' ' || each == ':'; };
   if (arguments.format == Format::xdmf && (std::ranges::any_of(name, is_odd) || name[0] == ' ')) {

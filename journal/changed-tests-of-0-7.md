@@ -89,6 +89,8 @@ The campaign's `two_passes` scenarios now run at a tolerance of 1e-4, and are he
 
 `test_block_cap.py` now records one exchange in 19, where that was one in 23. It wants 30 of them, and had 29 once steps from rest stopped counting as exchanges. Each is held to the same cap.
 
+`test_calls_that_no_test_step_can_survey_get_no_block_tolerance` expected a refusal. [Real steps now take that survey](preload-with-checkpoints.md), so its program is a case of `test_node_numbers_arrive_whole_under_a_block_tolerance`, and must get every number whole.
+
 ## Declared folders
 
 About 75 tests that move, copy or rename a folder, or unpack an old release's stores at another path, now set `SBX_FOLDER` and keep their assertions. The fault scenarios are unchanged. These assert something else:

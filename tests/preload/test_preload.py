@@ -162,15 +162,43 @@ BESIDE_THE_FIELD = """
 
 
 @needs_open_mpi
+@pytest.mark.parametrize("tests", ["tested", "untested"])
 @pytest.mark.parametrize("kind", ["float64", "float32"])
-def test_node_numbers_arrive_whole_under_a_block_tolerance(tmp_path: Path, kind: str) -> None:
-    mpirun([PYTHON, "-c", PRELUDE + BESIDE_THE_FIELD, tmp_path, kind], (1, 1), env=PRELOAD)
+def test_node_numbers_arrive_whole_under_a_block_tolerance(tmp_path: Path, kind: str,
+                                                           tests: str) -> None:
+    mpirun([PYTHON, "-c", PRELUDE + BESIDE_THE_FIELD, tmp_path, kind, tests], (1, 1), env=PRELOAD)
 
 
 @needs_open_mpi
-def test_calls_that_no_test_step_can_survey_get_no_block_tolerance(tmp_path: Path) -> None:
-    command: Command = [PYTHON, "-c", PRELUDE + BESIDE_THE_FIELD, tmp_path, "float64", "untested"]
-    assert "node numbers" in mpirun(command, (1, 1), 64, PRELOAD).stderr
+def test_with_no_test_steps_late_fields_and_odd_steps_are_compressed(tmp_path: Path) -> None:
+    """The field is at rest until step 11. Each fifth step begins with a call of another shape, and
+    every step sends coefficients, which must stay exact."""
+    program = """
+    u, taken, lossy = np.zeros((16, 32, 32)), [], []
+    rng = np.random.default_rng(comm.rank)
+    coefficients = np.tile(np.sqrt(np.arange(4096.0)), 2)
+    def swapped(sent):
+        comm.Alltoall(sent, got := np.empty_like(sent))
+        return got
+    def step(n):
+        taken.append(n)
+        u[...] = rng.normal(size=u.shape) * (n > 10)
+        if n % 5 == 4:
+            swapped(u[:2])
+        back = swapped(swapped(u))
+        assert np.linalg.norm(back - u) <= 2e-3 * np.linalg.norm(u)
+        assert np.array_equal(swapped(coefficients), coefficients)
+        lossy.append(not np.array_equal(back, u))
+    with sbx.exit_on_error(), sbx.Run(comm, steps=60, compress="always", block_tolerance=1e-3,
+                                      progress=False, checkpoint_every_steps=20) as run:
+        run.protect_field("u", u, (32, 32, 32), ((16 * comm.rank, 0, 0), u.shape))
+        run.no_inputs()
+        run.no_test_steps()
+        run.solve(step)
+        assert run.statistics().checkpoints_saved >= 3
+    assert taken == list(range(60)) and all(lossy[40:]), lossy"""
+    result = mpirun([PYTHON, "-c", PRELUDE + program, tmp_path], (1, 1), env=PRELOAD)
+    assert "no exchange" not in result.stderr
 
 
 OTHER_MPI = "libmpich.so.12"

@@ -12,6 +12,21 @@ void Collectives::survey(const AllToAll& call, std::size_t step) {
   survey_.note(call, {call.comm_serial, calls_[call.comm_serial]++}, step);
 }
 
+void Collectives::watch(const AllToAll& call) {
+  survey_.watch(call, {call.comm_serial, calls_[call.comm_serial]});
+}
+
+Collectives::Key Collectives::key_of(const AllToAll& call, int rank) {
+  constexpr int kBits = 10;  // The sum of 2^20 ranks' must fit.
+  const std::uint64_t arguments = arguments_of(call);
+  const std::uint64_t own = base::checksum(std::as_bytes(std::span(&arguments, 1)), rank);
+  Key key{call.comm_serial, {}};
+  for (int shift = 0; int& part : key.second)
+    part = static_cast<int>(own >> std::exchange(shift, shift + kBits)) & ((1 << kBits) - 1);
+  comm::start_sum(call.comm, key.second).wait();
+  return key;
+}
+
 void Collectives::note(const AllToAll& call, std::span<const int> members) {
   const Context& context = planner_->context();
   const Place place{call.comm_serial, calls_[call.comm_serial]};
@@ -19,6 +34,7 @@ void Collectives::note(const AllToAll& call, std::span<const int> members) {
   comm::start_max(call.comm, std::span(&line, 1)).wait();
   noted_.resize(line, {.ballot = {Ballot::part_of_run}});
   Noted& noted = noted_.emplace_back(Noted{place, arguments_of(call)});
+  if (context.relative_noise) noted.key = key_of(call, context.comm.rank());
   auto& [flags, balance] = noted.ballot;
   const std::uint64_t name = base::checksum(std::as_bytes(members), place.second);
   balance = members[0] == context.comm.rank() ? name * (members.size() - 1) : -name;
@@ -39,9 +55,14 @@ void Collectives::note(const AllToAll& call, std::span<const int> members) {
 
 void Collectives::adopt() {
   script_.clear();
+  alike_.clear();
   plans_.clear();
   scripted_calls_.clear();
   whole_run_ = true;
+  held_.clear();
+  for (const Noted& noted : noted_) {
+    if (noted.place && survey_.holds(*noted.place)) held_.push_back(*noted.place);
+  }
   const std::size_t room = room_for_script(*planner_);
   std::vector<Ballot> ballots(noted_.size());
   std::ranges::transform(noted_, ballots.begin(), &Noted::ballot);
@@ -58,6 +79,21 @@ void Collectives::adopt() {
     plans_.push_back(std::move(plan));
   }
   matched_ = script_.size();
+  if (planner_->context().relative_noise) group_alike();
+}
+
+void Collectives::group_alike() {
+  std::set<Key> special;  // A stray call with such arguments may be the one that has indices.
+  for (const Noted& noted : noted_) {
+    if (!noted.place) continue;
+    const auto found = script_.find(*noted.place);
+    if (found == script_.end() || found->second.fixed != nullptr) {
+      special.insert(noted.key);
+    } else {
+      alike_[noted.key].push_back(&found->second);
+    }
+  }
+  for (const Key& key : special) alike_.erase(key);
 }
 
 std::unique_ptr<Pipeline> Collectives::plan_for(const Layout& layout, const Ballot& ballot) {
@@ -72,20 +108,33 @@ std::unique_ptr<Pipeline> Collectives::plan_for(const Layout& layout, const Ball
 
 bool Collectives::take(const AllToAll& call, bool wanted) {
   const auto found = script_.find({call.comm_serial, calls_[call.comm_serial]++});
+  if (strayed_.contains(call.comm_serial)) return take_stray(call);
   if (found == script_.end()) return false;
-  const auto [arguments, plan, fixed] = found->second;
-  const bool as_scripted = arguments == arguments_of(call);
+  Scripted& scripted = found->second;
+  const bool as_scripted = scripted.arguments == arguments_of(call);
   if (as_scripted) ++matched_;
-  if (wanted) return exchange(call, as_scripted, *plan, fixed);
-  if (as_scripted) plan->framer().count_bypass();
+  if (wanted) {
+    return exchange(call, as_scripted, scripted) ||
+           (strayed_.contains(call.comm_serial) && take_stray(call));
+  }
+  if (as_scripted) scripted.plan->framer().count_bypass();
   return false;
+}
+
+bool Collectives::take_stray(const AllToAll& call) {
+  const auto alike = alike_.find(key_of(call, planner_->context().comm.rank()));
+  if (alike == alike_.end()) return false;
+  const auto unused = std::ranges::find(alike->second, false, &Scripted::is_used);
+  return unused != alike->second.end() &&
+         exchange(call, (*unused)->arguments == arguments_of(call), **unused);
 }
 
 // A rank knows only its own arguments, so the ranks vote. A vote takes several trips between
 // machines, so those whose arguments are the script's go ahead meanwhile. If any rank's are not,
 // MPI makes the call after all; such ranks first see the exchange through, on zeros.
-bool Collectives::exchange(const AllToAll& call, bool as_scripted, Pipeline& plan,
-                           FixedValues* fixed) {
+bool Collectives::exchange(const AllToAll& call, bool as_scripted, Scripted& scripted) {
+  Pipeline& plan = *scripted.plan;
+  FixedValues* fixed = scripted.fixed;
   const Layout& layout = plan.framer().layout();
   const auto from_bytes =
       static_cast<std::size_t>(reach(layout.send) * plan.framer().value_bytes());
@@ -111,6 +160,9 @@ bool Collectives::exchange(const AllToAll& call, bool as_scripted, Pipeline& pla
   }
   vote.wait();
   const auto [ayes, noes, with_new_fixed_values, with_indices, with_others] = votes;
+  scripted.is_used = ayes > 0;
+  if (noes > 0 && planner_->context().relative_noise && !planner_->context().local)
+    strayed_.insert(call.comm_serial);
   if (!as_scripted && ayes > 0) {
     const Buffer zeros(from_bytes);
     Buffer unwanted(to_bytes);
@@ -127,9 +179,12 @@ bool Collectives::exchange(const AllToAll& call, bool as_scripted, Pipeline& pla
 
 Departures Collectives::end_step() {
   Departures departures{.missing = script_.size() - std::exchange(matched_, 0)};
+  for (const Place& place : held_) departures.missing += survey_.holds(place) ? 0 : 1;
   for (const auto& [comm, scripted] : scripted_calls_) {
     departures.shifts += calls_[comm] ^ scripted;
   }
+  for (auto& [place, scripted] : script_) scripted.is_used = false;
+  strayed_.clear();
   noted_.clear();
   calls_.clear();
   return departures;

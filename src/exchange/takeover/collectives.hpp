@@ -1,10 +1,12 @@
 // The all-to-all calls of a step. Each becomes a plan, and goes through the pipeline.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -21,6 +23,9 @@ class Collectives {
   /// In a step of `Takeover::find_fixed_calls`.
   void survey(const AllToAll& call, std::size_t step);
   [[nodiscard]] bool wants_longer_survey() const { return survey_.wants_more_steps(); }
+  /// In a real step, before `note` and `take`. See `Survey::watch`.
+  void watch(const AllToAll& call);
+  [[nodiscard]] bool holds_calls() const { return survey_.holds_calls(); }
   /// Notes a call for `adopt`. `members` are its communicator's ranks in the run. Collective over
   /// the call.
   void note(const AllToAll& call, std::span<const int> members);
@@ -37,20 +42,27 @@ class Collectives {
   void list_plans(std::vector<Pipeline*>& plans) const;
 
  private:
+  /// A digest of the arguments of all of a call's ranks, after its communicator's serial number.
+  using Key = std::pair<std::uint64_t, std::array<int, 4>>;
   struct Noted {
     std::optional<Place> place{};  ///< None in a line that this rank sits out.
     std::uint64_t arguments = 0;   ///< Their digest.
     Layout layout{};               ///< In ranks of the run.
     Ballot ballot{};
+    Key key{};
   };
   struct Scripted {
     std::uint64_t arguments = 0;
     Pipeline* plan = nullptr;
     FixedValues* fixed = nullptr;
+    bool is_used = false;  ///< In this step.
   };
 
   std::unique_ptr<Pipeline> plan_for(const Layout& layout, const Ballot& ballot);
-  bool exchange(const AllToAll& call, bool as_scripted, Pipeline& plan, FixedValues* fixed);
+  static Key key_of(const AllToAll& call, int rank);
+  void group_alike();
+  bool exchange(const AllToAll& call, bool as_scripted, Scripted& scripted);
+  bool take_stray(const AllToAll& call);
 
   Planner* planner_;
   std::vector<Noted> noted_;  ///< By line.
@@ -58,6 +70,11 @@ class Collectives {
   std::map<std::uint64_t, std::size_t> calls_;  ///< In this step, by communicator.
   std::map<std::uint64_t, std::size_t> scripted_calls_;
   std::map<Place, Scripted> script_;
+  std::vector<Place> held_;  ///< The script lacks them only until the survey releases them.
+  /// Under a bound on each block, no noise was priced for one place. So once a step has left its
+  /// script, as for a diagnostic's transposes, a call may take any plan with its arguments.
+  std::map<Key, std::vector<Scripted*>> alike_;
+  std::set<std::uint64_t> strayed_;  ///< The communicators on which this step has.
   std::vector<std::unique_ptr<Pipeline>> plans_;
   std::size_t matched_ = 0;
   bool whole_run_ = true;

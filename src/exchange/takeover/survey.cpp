@@ -38,7 +38,8 @@ void Survey::note(const AllToAll& call, Place place, std::size_t step) {
   if (step == 0) calls_[place].arguments = arguments_of(call);
   const auto found = calls_.find(place);
   if (found == calls_.end()) return;
-  auto& [arguments, last_digest, whole_numbers, kind, last_values, fixed] = found->second;
+  auto& [arguments, last_digest, whole_numbers, kind, last_values, fixed, has_other_arguments] =
+      found->second;
   if (step >= kFewestSteps && kind != Kind::may_be_mixed) return;
 
   const auto before = std::exchange(whole_numbers, {});
@@ -63,6 +64,7 @@ void Survey::note(const AllToAll& call, Place place, std::size_t step) {
                            call.layout == nullptr || arguments != arguments_of(call) ? 1 : 0};
   comm::start_sum(call.comm, votes).wait();
   const auto [changes, with_indices, other_arguments] = votes;
+  has_other_arguments = other_arguments > 0;
   const bool is_mixed = with_indices > 0 && changes > 0;
   // Where the counts follow the state, the indices have no fixed positions.
   kind = changes == 0 || (is_mixed && other_arguments > 0) ? Kind::fixed
@@ -79,12 +81,38 @@ void Survey::note(const AllToAll& call, Place place, std::size_t step) {
   if (!goes_on) decltype(whole_numbers)().swap(whole_numbers);
 }
 
+void Survey::watch(const AllToAll& call, Place place) {
+  std::size_t& steps = watched_steps_[place];
+  if (steps == kMostSteps) return;
+  note(call, place, steps++);
+  if (steps < kFewestSteps) return;
+  Surveyed& surveyed = calls_.at(place);
+  if (surveyed.kind == Kind::fixed || surveyed.has_other_arguments) {
+    surveyed = {};
+    note(call, place, 0);
+    steps = 1;
+  } else if (surveyed.kind == Kind::varies) {
+    steps = kMostSteps;
+  }
+}
+
+bool Survey::holds(Place place) const {
+  const auto steps = watched_steps_.find(place);
+  return steps != watched_steps_.end() && steps->second < kMostSteps;
+}
+
+bool Survey::holds_calls() const {
+  return std::ranges::any_of(watched_steps_,
+                             [](const auto& call) { return call.second < kMostSteps; });
+}
+
 bool Survey::wants_more_steps() const {
   return std::ranges::any_of(
       calls_, [](const auto& call) { return call.second.kind == Kind::may_be_mixed; });
 }
 
 bool Survey::rules_out(Place place, std::uint64_t arguments) const {
+  if (holds(place)) return true;
   const auto found = calls_.find(place);
   if (found == calls_.end()) return false;
   const Surveyed& call = found->second;

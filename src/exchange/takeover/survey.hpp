@@ -31,6 +31,12 @@ class Survey {
 
   /// Collective over the call.
   void note(const AllToAll& call, Place place, std::size_t step);
+  /// In place of that, for a run with no test steps. A real state may be at rest, so a call that
+  /// has not changed is watched on, and stays with MPI meanwhile. Collective over the call.
+  void watch(const AllToAll& call, Place place);
+  /// Whether `watch` has yet to release that call, and any.
+  [[nodiscard]] bool holds(Place place) const;
+  [[nodiscard]] bool holds_calls() const;
   /// After the fewest steps, on this rank.
   [[nodiscard]] bool wants_more_steps() const;
 
@@ -49,9 +55,12 @@ class Survey {
     Kind kind = Kind::varies;
     std::vector<double> last_values{};
     std::optional<FixedValues> fixed{};
+    bool has_other_arguments = false;  ///< On any rank, in the last step that was noted.
   };
 
   std::map<Place, Surveyed> calls_;
+  /// The steps that `watch` has noted of each call, or `kMostSteps` once it is released.
+  std::map<Place, std::size_t> watched_steps_;
 };
 
 }  // namespace sbx::exchange

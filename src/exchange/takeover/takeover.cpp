@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 
 #include "base/arithmetic.hpp"
@@ -58,8 +59,12 @@ void Takeover::begin_step() {
   // Raw, MPI's own way is as good as ours.
   wanted_ =
       context_->local || context_->setting.effort || std::ranges::any_of(plans_, has_test_noise);
+  // Under a bound on each block nothing else looks at the calls. A first step is often odd, so the
+  // script waits for two more. A call that never changes is looked at ever more seldom.
+  const bool must_watch = context_->relative_noise && !has_surveyed_ && !context_->local;
   listening_ = !context_->local && (plans_.empty() || steps_amiss_ >= kMostStepsAmiss) &&
-               steps_ >= next_script_at_;
+               steps_ >= std::max<std::uint64_t>(next_script_at_, must_watch ? 2 : 0);
+  watching_ = must_watch && (listening_ || steps_ - std::bit_floor(steps_) < Survey::kMostSteps);
   swaps_.begin_step(wanted_);
   in_step_ = true;
   preload_->hand_calls_to(this);
@@ -91,7 +96,7 @@ void Takeover::end_step() {
   departures_ = {of_collectives.missing + of_swaps.missing,
                  of_collectives.shifts + of_swaps.shifts};
   if (!plans_.empty()) report();
-  if (steps_ >= kEagerSteps) warn_if_idle();
+  if (steps_ >= kEagerSteps && !collectives_.holds_calls()) warn_if_idle();
 }
 
 void Takeover::warn_if_idle() {
@@ -155,7 +160,7 @@ void Takeover::adopt() {
 
 bool Takeover::covers(MPI_Comm comm, std::uint64_t comm_serial) {
   // A program may make communicators without end, and only a script's are looked up again.
-  if (!listening_ && !members_.contains(comm_serial)) return false;
+  if (!listening_ && !watching_ && !members_.contains(comm_serial)) return false;
   const auto [known, is_new] = members_.try_emplace(comm_serial);
   if (is_new) {
     int size = 0;
@@ -174,6 +179,7 @@ bool Takeover::all_to_all(const AllToAll& call) {
     collectives_.survey(call, *surveyed_step_);
     return false;
   }
+  if (watching_) collectives_.watch(call);
   if (listening_) collectives_.note(call, members_.at(call.comm_serial));
   return collectives_.take(call, wanted_);
 }

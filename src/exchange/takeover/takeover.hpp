@@ -56,6 +56,7 @@ class Takeover final : public StepCalls {
   bool in_step_ = false;
   bool wanted_ = false;     ///< The script's calls are taken from MPI in this step.
   bool listening_ = false;  ///< This step's calls will be the script.
+  bool watching_ = false;   ///< They are surveyed, since no test step has done that.
   bool warned_ = false;
   bool has_surveyed_ = false;
   std::optional<std::size_t> surveyed_step_;  ///< In `find_fixed_calls`.

@@ -118,11 +118,7 @@ Target target_of(const Arguments& arguments, const Size& trial) {
                         ? given.ranks
                         : static_cast<int>(std::int64_t{trial.ranks} * machines / trial.machines);
   check_ranks(ranks, machines);
-  // A machine's link is shared by its ranks, however many they are.
-  const double link = given.link_mb_s > 0 ? 1e6 * given.link_mb_s
-                                          : trial.link_bytes_per_s * trial.ranks / trial.machines *
-                                                machines / ranks;
-  return {{settings.problem.grid, settings.steps, machines, ranks, link},
+  return {{settings.problem.grid, settings.steps, machines, ranks, 1e6 * given.link_mb_s},
           settings.options.checkpoint,
           given.cores};
 }

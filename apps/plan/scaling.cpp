@@ -45,7 +45,10 @@ double crossings(const Size& size) { return count(size.steps) / std::cbrt(cells(
 
 Prediction scale(const Trial& trial, const Target& target) {
   const Size& from = trial.size;
-  const Size& to = target.size;
+  Size to = target.size;
+  if (to.link_bytes_per_s == 0)
+    to.link_bytes_per_s =
+        from.link_bytes_per_s * from.ranks / from.machines * to.machines / to.ranks;
   const double more_work = work(to, target) / work(from, target);
   const double more_traffic = from.machines > 1 ? traffic(to) / traffic(from) : 0;
   const double more_cells = cells(to) / cells(from);
@@ -139,7 +142,8 @@ std::vector<std::string> doubts_of(std::span<const Trial> trials, const Size& to
   std::vector<std::string> doubts;
   for (const Trial& trial : trials) {
     const std::string name = trial.folder.string();
-    const double faster = trial.size.link_bytes_per_s / to.link_bytes_per_s;
+    const bool was_faster =
+        to.link_bytes_per_s > 0 && trial.size.link_bytes_per_s > 2 * to.link_bytes_per_s;
     if (trial.lacks_proof) {
       doubts.push_back(fmt::format(
           "{} did not pass its audit and verdict, so the plan takes long ones. Let a trial end, "
@@ -148,7 +152,7 @@ std::vector<std::string> doubts_of(std::span<const Trial> trials, const Size& to
     }
     if (trial.size.machines == 1 && to.machines > 1) {
       doubts.push_back(name + " had one machine, so the plan has no network. Give it several");
-    } else if (faster > 2 && trial.bytes_sent > 0.9 * trial.bytes_raw) {
+    } else if (was_faster && trial.bytes_sent > 0.9 * trial.bytes_raw) {
       doubts.push_back(name +
                        " sent raw data on a faster link, and so does the plan. Give the "
                        "trial your link, as with sbx run --rate");

@@ -12,7 +12,7 @@
 namespace sbx::cli {
 
 struct Target {
-  Size size;
+  Size size;  ///< With no link, each machine has the one that a trial's had.
   CheckpointOptions checkpoint;
   std::optional<int> cores{};  ///< Of a machine, here and in the trials, if its ranks share them.
 };

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <ranges>
 
 #include "constants.hpp"
 #include "forecast.hpp"
@@ -158,9 +157,9 @@ std::vector<std::string> doubts_of(std::span<const Trial> trials, const Size& to
                        "trial your link, as with sbx run --rate");
     }
   }
-  const auto [fewest, most] = std::ranges::minmax(
-      trials | std::views::transform([](const Trial& trial) { return trial.size.machines; }));
-  if (fewest == most && to.machines > 4 * most) {
+  const int machines = trials[0].size.machines;
+  const auto has_as_many = [&](const Trial& trial) { return trial.size.machines == machines; };
+  if (to.machines > 4 * machines && std::ranges::all_of(trials, has_as_many)) {
     doubts.emplace_back(
         "more machines wait longer for their slowest. To include that, give a "
         "second trial on more machines");

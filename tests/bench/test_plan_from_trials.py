@@ -50,7 +50,8 @@ def plan(*words: object) -> Any:
 
 
 def test_more_steps_lengthen_only_what_grows_with_them(tmp_path: Path) -> None:
-    longer = plan(write_trial(tmp_path / "a"), "--set=steps=4000", "--set=checkpoint_every_steps=500")
+    longer = plan(write_trial(tmp_path / "a"), "--set=steps=4000",
+                  "--set=checkpoint_every_steps=500")
     wanted = {"step_s": STEP_S, "steps_s": 440, "checks_s": 20, "verdict_s": 1, "saves_s": 8,
               "result_bytes": 25e6, "checkpoint_bytes": 32e6 * 7.3 / 32}
     assert {key: longer[key] for key in wanted} == pytest.approx(wanted) and not longer["doubts"]

@@ -103,15 +103,13 @@ def test_a_disk_without_hard_links_gets_copies(tmp_path: Path,
 
 
 @declared(SBX_FOLDER="moved")
-def test_the_next_job_takes_an_unfinished_run_s_store(tmp_path: Path,
-                                                      monkeypatch: pytest.MonkeyPatch) -> None:
+def test_the_next_job_takes_an_unfinished_run_s_store(tmp_path: Path) -> None:
     assert [go(tmp_path, f"job{n}", 30, stops_at=10 * n) for n in (1, 2)] == [0, 10]
     assert go(tmp_path, "job3", 30) == 20
     assert not list(tmp_path.glob("stores/*/runs"))
     go(tmp_path, "job1", 40, code=64)
-    monkeypatch.setenv("SBX_ACCEPT_GAP", "1")
-    monkeypatch.setenv("SBX_FOLDER", "copied")
-    assert go(tmp_path, "job1", 40) == 30
+    with declared(SBX_FOLDER="copied", SBX_ACCEPT_GAP="1"):
+        assert go(tmp_path, "job1", 40) == 30
     assert [exported(tmp_path, folder) for folder in ("job3", "job1")] == [30, 40]
 
 

@@ -9,8 +9,6 @@
 #include <random>
 #include <vector>
 
-#include "exchange/choice/link_timer.hpp"
-
 namespace sbx::exchange {
 namespace {
 
@@ -114,23 +112,6 @@ TEST(Policy, SaysWhatShareOfAStepCompressionWouldSave) {
 
 TEST(Policy, PromisesLittleForAFastLinkThatBusyCoresHaveMisread) {
   EXPECT_LT(Policy(World{500}.link_s_per_byte()).saving(), 0.05);
-}
-
-/// The reading in ns a byte, and how many timings it took.
-std::pair<double, std::size_t> settled(std::vector<double> readings_ns, double cost_s = 0.01) {
-  std::size_t taken = 0;
-  const double s_per_byte = settle([&] {
-    return LinkTiming{1e-9 * readings_ns[std::min(taken++, readings_ns.size() - 1)], cost_s};
-  });
-  return {std::round(1e9 * s_per_byte), taken};
-}
-
-TEST(Policy, DoubtsASlowReadingOfTheLinkWhileTimingsAreCheap) {
-  using Settled = std::pair<double, std::size_t>;
-  EXPECT_EQ(settled({1}), Settled(1, 2));
-  EXPECT_EQ(settled({14, 9, 1, 7, 2}), Settled(2, 5));
-  EXPECT_EQ(settled({40, 40, 0, 40}), Settled(40, 10));
-  EXPECT_EQ(settled({40}, 2), Settled(40, 2));
 }
 
 TEST(Policy, FindsASlowLinkThatItMisreadAsFast) {

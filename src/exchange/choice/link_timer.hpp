@@ -1,7 +1,6 @@
 // Times the link by rehearsing a plan's traffic between machines, at a scale of some milliseconds.
 #pragma once
 
-#include <functional>
 #include <utility>
 #include <vector>
 
@@ -10,10 +9,6 @@
 #include "exchange/layout/chunks.hpp"
 
 namespace sbx::exchange {
-
-/// The link's time for a byte, from two timings or more. Busy cores make a fast link read as slow,
-/// and a run would then pay for checks that gain nothing. So a slow reading is tried again.
-double settle(const std::function<LinkTiming()>& time);
 
 class LinkTimer {
  public:
@@ -24,7 +19,7 @@ class LinkTimer {
 
   /// Collective, and the same on every rank: the time for each byte that the busiest rank sends.
   LinkTiming time();
-  /// By `settle`, for when there are no steps yet to show up a hiccup.
+  /// The better of two timings, for when there are no steps yet to show up a hiccup.
   [[nodiscard]] double first_seconds_per_byte() const { return first_s_per_byte_; }
   /// What `time` takes if it need not grow its size.
   [[nodiscard]] double usual_cost_s() const;

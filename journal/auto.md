@@ -242,3 +242,18 @@ A Ricker with a delay of four periods rises through float32's subnormal numbers.
 | **Until there is energy, the operator looks at its input** | Chosen. Zeros go by edge modes and are not booked. Values under 2^-90 go exactly. It takes one reduction for each use in those steps |
 
 With delays of 1.5, 3, 4 and 6 periods, the traffic now falls 27.6, 20.6, 21.7 and 24.3 times. With four it fell 1.3 times.
+
+## A busy host makes a fast link read as slow
+
+`sbx-wave` took 400 steps on 96 x 96 x 128 cells and four machines, by `auto` and `off` in three turns. The host had three times more work than cores, so these are the quickest whole runs and the slowest, in s.
+
+| | `auto` | `off` |
+| --- | --- | --- |
+| `fft`, no cap | 3.73; 6.07 | 3.64; 4.02 |
+| `fft`, 1,000 MB/s | 3.42; 5.48 | 3.72; 5.72 |
+| `fft`, 400 MB/s | 3.71; 3.85 | 3.70; 4.44 |
+| `edges`, no cap | 3.52; 10.47 | 5.55; 7.72 |
+| `edges`, 1,000 MB/s | 3.31; 5.88 | 3.38; 4.14 |
+
+The noise is far over 3%. In 14 of its 15 runs `auto` stayed raw. **In one it did not:** the run of 5.88 s paid 2.8 s for checks, where `off` takes 0.6, and its steps then gained only 1 ms of 5.
+We took that for a hiccup in the link's two timings, and built up to ten of them, in "Time a link that reads as slow up to ten times". On that host, 23 of 60 readings of a 1 ns link were still over 4 ns, against 28 before. The load lasts longer than any cheap timing, so the change was taken out.

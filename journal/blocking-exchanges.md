@@ -41,6 +41,31 @@ That 1.44x holds this release's cheaper checks too. Its runs sent 7.55 bits agai
 | The codec has a hot spot on small blocks | Its profile is flat: no function has over 2% of a rank's time, and look-ups and allocations have about 2% together. It codes 0.9 GB/s each way here, and 1.6 to 2.2 in a replay. Nothing was changed |
 | Update the history while the frame travels | Not built. It is about a quarter of the codec, or 2.5 ms of 40, and would need each stage's errors kept |
 
+## The floors, measured again
+
+These are 72^3 on four machines of one rank, which has the benchmark's cells a rank, with no saves. Each is one run on a very busy host, and its error was not checked. **The aim is still missed at each rate, and nothing was changed.**
+
+| At 200 MB/s, the quickest quarter of steps, ms | Solver | Codec | Transport and waits | Between steps | Step |
+| --- | --- | --- | --- | --- | --- |
+| 0.6 | 28.5 | 15.2 | 13.4 | 2.1 | 59.3 |
+| Now | 27.9 | 14.4 | 10.8 | 1.0 | 54.2 |
+
+1.5 times 0.6 is 39.5 ms. That leaves 11.6 for the codec, the copies and a link that needs 6.3, so the codec would have to be about three times as quick. Its profile is still flat, with no function over 1% of a rank's time.
+At 25 MB/s the mean step was 76.9 ms against 87.8, and is the solver's 28 plus the link's 50. The codec is already hidden. The aim there needs 3.6 bits a value, where 5.9 are sent, and unlimited memory sends 4.3.
+
+**It sends up to a tenth more than 0.6,** at 1,250 kB a step against 1,138. With 90 MB for histories the two send 908 and 897, so the finer chunks cost 1%, and the rest is memory.
+By reading, the cause is the sum of the states, which now sets 35 bits a value aside from the histories. Both versions peak at the same memory, 1.42 times raw's, so the histories cannot simply have it back.
+
+### k-space
+
+`bench/kspace` at 160^3 on 2 x 2 machines, with `always`, in one turn on that host. Both versions ended at 0.47 of the error's limit.
+
+| MB/s | Mean step with saves, ms: 0.6 | Now | Gain | Median step: 0.6 | Now |
+| --- | --- | --- | --- | --- | --- |
+| 100 | 245.9 | 159.9 | 1.54 | 99.8 | 105.1 |
+
+So the gain is in the saves and checks, of which this window has many. The plain step gained nothing beyond the noise, and sends 8% more. Its link needs 15 ms and is hidden, so its floor is its own work: the own share takes 19 ms, the codec 12, the transport 11 and the passes along z 11.
+
 ## The languages and the preload library
 
 `bench.languages` and `small_calls` on four ranks of one machine, in one run each. The figures are the time over C++'s, or over MPI's own call.

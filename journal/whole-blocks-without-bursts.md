@@ -82,7 +82,12 @@ These are 32 machines of four ranks on four cores, at 8 MB/s, with stalls of 50 
 | Queues of 0.4 MB, against 0.6; one run of ten steps each | 2.67 (4.40) | 1.98 (2.55) |
 | Queues of 1 MB, against the first mend, in turns of four steps within one run | 1.82 (3.20) | 1.86 (2.95) |
 
-**So the rig shows a gain only with shallow queues,** and 1.5 times the bytes at best. Four ranks' least windows just fill 0.4 MB, so 4,421 packets were still dropped at their senders, against 9,280. Separate machines have not run this pacer.
+**So the rig shows a gain only with shallow queues,** and 1.5 times the bytes at best. Four ranks' least windows just fill 0.4 MB, so 4,421 packets were still dropped at their senders, against 9,280.
+
+### On 128 separate machines
+
+One run of 18 raw steps took eight variants in turn, the old pacing among them. Its times by step were not fetched, so **it cannot tell them apart.** One machine's counters show 11.7 MB/s over 35 s, or 2.1 times the bytes' time, and 803 resent segments for about 10,000 parcels.
+Its round trips took 25 to 38 ms under load. Half of one holds 310 to 475 kB of the link, and four ranks' least windows are 393. The machine's own kernel dropped nothing, so the losses are in the tunnel or beyond.
 
 ## Ranks that waited took the core
 

@@ -21,7 +21,11 @@ namespace {
 
 constexpr std::int64_t kNever = INT64_MAX;
 
-double weight_of_source(std::size_t source) { return weight_of(scramble(source + 1)); }
+std::vector<double> weights_of_sources(std::size_t count) {
+  std::vector<double> weights(count);
+  for (std::size_t i = 0; i < count; ++i) weights[i] = weight_of(scramble(i + 1));
+  return weights;
+}
 
 /// Whether the steps' sums are the store's to within what any one source may differ by.
 bool show_lone_sources(std::span<const Projection> answers, const StoredSums& stored) {
@@ -41,9 +45,11 @@ Amplitudes::Amplitudes(Trial& trial,
     : trial_(&trial), projections_(trial.subject().last_step) {
   const comm::Communicator& comm = *trial.subject().comm;
   std::string complaint;
+  std::vector<double> weights;
   trial.list_sources([&](std::int64_t n, std::span<const double> amplitudes) {
     if (!complaint.empty()) return;
     if (n == 0) highs_ = lows_ = std::vector<double>(amplitudes.size());
+    if (n == 0) weights = weights_of_sources(amplitudes.size());
     if (amplitudes.size() != highs_.size()) {
       complaint = fmt::format(
           "sources gave {} amplitudes for step 0, and {} for step {}. Give as many for every step, "
@@ -55,7 +61,7 @@ Amplitudes::Amplitudes(Trial& trial,
       if (amplitudes[i] == 0) continue;  // Most are, in a long run.
       highs_[i] = std::max(highs_[i], amplitudes[i]);
       lows_[i] = std::min(lows_[i], amplitudes[i]);
-      projections_[n].add(weight_of_source(i), amplitudes[i]);
+      projections_[n].add(weights[i], amplitudes[i]);
     }
     if (also) also(n, amplitudes);
     if (!std::isfinite(projections_[n].sum))
@@ -251,11 +257,14 @@ std::vector<std::uint8_t> Amplitudes::scales() const {
 // A source with no stored scale never fired then. If it does now, it counts as 1, and so shows.
 StepProjections Amplitudes::mark_amplitudes(Trial& trial, std::span<const std::uint8_t> scales) {
   std::vector<Projection> sources(trial.subject().last_step);
+  std::vector<double> weights;
+  std::vector<double> units;
+  for (const auto scale : scales) units.push_back(scale > 0 ? unit_of_scale(scale) : 0);
   std::ignore = Amplitudes(trial, [&](std::int64_t n, std::span<const double> amplitudes) {
+    if (n == 0) weights = weights_of_sources(amplitudes.size());
+    units.resize(amplitudes.size());
     for (std::size_t i = 0; i < amplitudes.size(); ++i) {
-      if (amplitudes[i] == 0) continue;
-      const double unit = i < scales.size() && scales[i] > 0 ? unit_of_scale(scales[i]) : 0;
-      sources[n].add(weight_of_source(i), unit > 0 ? amplitudes[i] / unit : 1);
+      if (amplitudes[i] != 0) sources[n].add(weights[i], units[i] > 0 ? amplitudes[i] / units[i] : 1);
     }
   });
   return {std::move(sources)};
@@ -271,10 +280,11 @@ StepProjections Amplitudes::mark(const LocalSteps& steps, std::span<const std::u
   const double tail = scales.empty() ? 0 : 0.618e-7;
   std::vector<Projection> sources(projections_.size());
   std::vector<std::int64_t> onsets(own.size(), kNever);
+  const auto weights = weights_of_sources(own.size());
   const auto note = [&](std::int64_t n, std::span<const double> amplitudes) {
     for (std::size_t i = 0; i < std::min(units.size(), amplitudes.size()); ++i) {
       if (amplitudes[i] == 0) continue;
-      sources[n].add(weight_of_source(i), amplitudes[i] / units[i]);
+      sources[n].add(weights[i], amplitudes[i] / units[i]);
       if (std::abs(amplitudes[i]) > tail * units[i]) onsets[i] = std::min(onsets[i], n);
     }
   };
@@ -323,11 +333,12 @@ std::vector<Projection> Amplitudes::project_places(const LocalSteps& steps,
   std::vector<std::int64_t> firings;
   std::ranges::copy(std::set(onsets.begin(), onsets.end()), std::back_inserter(firings));
   std::erase(firings, kNever);
+  const auto weights = weights_of_sources(onsets.size());
   const auto projections = steps.project_from_rest(firings.size(), [&](std::size_t firing) {
     std::vector<double> amplitudes(onsets.size());
     for (std::size_t i = 0; i < amplitudes.size(); ++i) {
       if (onsets[i] == firings[firing])
-        amplitudes[i] = weight_of_source(i) * std::max(units[i], kLeastUnit);
+        amplitudes[i] = weights[i] * std::max(units[i], kLeastUnit);
     }
     trial_->advance(amplitudes);
   });

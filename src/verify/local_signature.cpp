@@ -60,22 +60,17 @@ std::uint64_t LocalSigner::step() {
   take(recipe_->rungs.front(), Reply::noise);
   // Only this gives exchanges with different units their own sizes.
   take(recipe_->rungs.front(), Reply::echo);
-  holds_rung_ = true;
   return total();
 }
 
+// A real step has just answered the recipe's probe.
 std::uint64_t LocalSigner::problem() {
   const Subject& subject = trial_->subject();
-  if (holds_rung_) {
-    add(last_take_);
-  } else {
-    take(recipe_->rungs.front(), Reply::echo);
-  }
   add(digest_of(subject.solver->traces.receivers));
-  add(digest_of(trial_->sample()));
   subject.initial->put_back();
   add(trial_->state().digest());
   take(identity_->amplitude, Reply::echo);
+  add(digest_of(trial_->sample()));
   // From rest, no probe rounds a faint source away.
   if (identity_->by_amplitudes) take(0, Reply::echo, 1);
   // The local probe repeats, so a receiver might move to an equal value of it.
@@ -105,7 +100,6 @@ std::uint64_t LocalSigner::linearity() {
 
 double LocalSigner::energy() {
   double sum = 0;
-  holds_rung_ = false;
   steps_.load_probe(1);
   trial_->exchanger().locally(steps_.most_exchanges(), 1, [&] { sum = trial_->energy(); });
   return std::isfinite(sum) ? sum : 0;
@@ -126,17 +120,17 @@ bool LocalSigner::take(double amplitude, Reply reply, double sources) {
   exchange::Exchanger& exchanger = trial_->exchanger();
   steps_.load_probe(reply == Reply::noise ? 0 : amplitude);
   const double filler = reply == Reply::zeros ? 0 : amplitude;
-  const auto echo = exchanger.locally(exchanges_, filler, step, reply == Reply::echo);
+  const auto from_rest = [&] { exchanger.expect_zeros(step); };
+  const auto echo = amplitude == 0 ? exchanger.locally(exchanges_, 0, from_rest)
+                                   : exchanger.locally(exchanges_, filler, step, reply == Reply::echo);
   is_void_ |= !exchanger.uses().empty();
-  holds_rung_ = false;
-  last_take_ = scramble(echo.digest + 1) ^ echo.order;
+  add(scramble(echo.digest + 1) ^ echo.order);
   trial_->state().for_each([&](auto values, std::size_t array) {
     // Outputs, such as a running peak, need not repeat.
     if (recipe_->outputs[array] == 1) return;
     is_void_ |= !all_finite(values);
-    last_take_ = scramble(last_take_ + 1) ^ digest_of(values);
+    add(digest_of(values));
   });
-  add(last_take_);
   return echo.silent;
 }
 

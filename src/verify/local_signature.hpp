@@ -49,8 +49,6 @@ class LocalSigner {
   Findings findings_;
   LocalSteps steps_;
   std::uint64_t digest_ = 0;
-  std::uint64_t last_take_ = 0;  ///< The digest of what it sent and left.
-  bool holds_rung_ = false;      ///< The state is as `step` left it, and `problem` begins there.
   bool is_void_ = false;
 };
 

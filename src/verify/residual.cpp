@@ -29,9 +29,14 @@ double loudest_part(std::span<T> values, const Part& part, bool of_planes) {
                            [](auto apart, auto count) { return count > 1 ? apart : 0; });
     std::vector<double> sums(volume(parts));
     for (std::int64_t row = 0; row < extent[0] * extent[1]; ++row) {
-      auto at = row / extent[1] * stride[0] + row % extent[1] * stride[1];
-      for (const double value : values.subspan(row * extent[2], extent[2]))
-        sums[std::exchange(at, at + stride[2])] += value * value;
+      double* sum = &sums[row / extent[1] * stride[0] + row % extent[1] * stride[1]];
+      const auto line = values.subspan(row * extent[2], extent[2]);
+      const auto square = [](double value) { return value * value; };
+      if (stride[2] == 0) {
+        *sum += std::transform_reduce(line.begin(), line.end(), 0.0, std::plus{}, square);
+      } else {
+        for (const double value : line) *sum++ += square(value);
+      }
     }
     loudest = std::max(loudest, std::ranges::max(sums) * static_cast<double>(sums.size()) /
                                     static_cast<double>(values.size()));

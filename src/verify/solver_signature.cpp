@@ -10,6 +10,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/checksum.hpp"
 #include "base/square.hpp"
 #include "verify/certificates.hpp"
 #include "verify/colour_marks.hpp"
@@ -53,6 +54,22 @@ struct Heard {
   std::vector<double> round_off;
 };
 
+/// Each line is a stretch of one list of noise, so it loads about as fast as a copy.
+void add_quick_probe(State& state, std::span<const double> sizes, double amplitude) {
+  constexpr std::int64_t kStarts = 4099;
+  state.for_each([&]<class T>(std::span<T> values, std::size_t array) {
+    if (sizes[array] == 0) return;
+    std::vector<T> noise(kStarts + state[array].box.extent[2]);
+    for (std::int64_t i = 0; T & value : noise)
+      value = static_cast<T>(amplitude * sizes[array] * weight_of(bits_at(array, i++)) / 2);
+    for_each_line(state[array], std::ssize(values), [&](auto place, auto node, auto length) {
+      const auto line = values.subspan(place, length);
+      std::transform(line.begin(), line.end(), &noise[bits_at(first_draw, node) % kStarts],
+                     line.begin(), std::plus{});
+    });
+  });
+}
+
 class Experiment {
  public:
   Experiment(const Subject& subject, const Recipe& recipe, std::span<const double> sizes)
@@ -75,9 +92,10 @@ class Experiment {
   }
 
   [[nodiscard]] Marks mark_start() const;
-  /// Digests of the step's answers and of the receivers' samples. They do not depend on the boxes.
+  /// Digests of the step's answers and of the receivers' samples. They do not depend on the boxes,
+  /// unless the step takes the lossy routes.
   [[nodiscard]] std::array<std::uint64_t, 2> take_bits(Trial& trial) const;
-  /// Those do. There are none if the step has no such route.
+  /// There are none if the step has no such route.
   [[nodiscard]] std::optional<std::array<std::uint64_t, 2>> take_bits_by_lossy_routes(
       Trial& trial) const {
     std::optional<std::array<std::uint64_t, 2>> bits;
@@ -155,7 +173,11 @@ void Experiment::answer(Trial& trial, const Probe& probe, std::uint64_t draw, bo
                                              : probe.array.value_or(array) != array;
     sizes[array] = rests ? 0 : sizes_[array];
   }
-  trial.add_probe(sizes, probe.amplitude, first_draw + draw);
+  if (trial.exchanger().takes_lossy_routes()) {
+    add_quick_probe(trial.state(), sizes, probe.amplitude);
+  } else {
+    trial.add_probe(sizes, probe.amplitude, first_draw + draw);
+  }
   if (const auto array = probe.array) {
     State& state = *subject_->state;
     state.visit(*array, [&, size = twin ? kTwinSize : 1]<class T>(std::span<T> values) {
@@ -187,7 +209,15 @@ std::array<std::uint64_t, 2> Experiment::take_bits(Trial& trial) const {
     const auto samples = recipe_->receivers > 0 ? trial.sample() : std::vector<double>();
     for (std::size_t i = 0; i < samples.size(); ++i)
       digests[1] ^= mix(scramble((turn << 32) + subject_->solver->traces.receivers[i]), samples[i]);
-    for_each_value(++turn, [&](double value, std::size_t array, std::uint64_t bits) {
+    ++turn;
+    if (trial.exchanger().takes_lossy_routes()) {
+      trial.state().for_each([&](auto values, std::size_t array) {
+        const auto name = Certificates::key_of(turn, array, trial.state()[array].box.origin);
+        if (counts(array)) digests[0] ^= base::checksum(std::as_bytes(values), name);
+      });
+      continue;
+    }
+    for_each_value(turn, [&](double value, std::size_t array, std::uint64_t bits) {
       digests[0] ^= mix(scramble(bits + array), value);
       return value;
     });

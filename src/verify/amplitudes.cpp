@@ -95,10 +95,7 @@ Amplitudes::Amplitudes(Trial& trial,
 }
 
 bool Amplitudes::forces_anyway() const {
-  trial_->repeat([this] {
-    trial_->load_rest();
-    trial_->advance(std::vector<double>(highs_.size()));
-  });
+  trial_->from_rest([this] { trial_->advance(std::vector<double>(highs_.size())); });
   return !trial_->state().at_rest();
 }
 
@@ -106,7 +103,6 @@ std::uint64_t Amplitudes::fire_all() const {
   std::vector<double> ranges(highs_.size());
   std::ranges::transform(highs_, lows_, ranges.begin(), std::minus{});
   trial_->from_rest([&] { trial_->advance(ranges); });
-  have_all_fired_ = true;
   const comm::Communicator& comm = *trial_->subject().comm;
   return comm.all_reduce(
       Certificates::key_of(comm.rank(), trial_->state().digest(), projections_, scales()),
@@ -224,10 +220,8 @@ bool Amplitudes::cancel(const LocalSteps& steps, const std::vector<Term>& terms,
     };
     if (locally) {
       steps.locally(probe, step);
-    } else if (const bool have_fired = std::exchange(have_all_fired_, true); probe != 0) {
-      step();
     } else {
-      have_fired ? trial_->repeat(step) : trial_->exchanger().expect_zeros(step);
+      probe == 0 ? trial_->exchanger().expect_zeros(step) : step();
     }
     trial_->state().scale(factor);
     if (sum) {
@@ -264,7 +258,8 @@ StepProjections Amplitudes::mark_amplitudes(Trial& trial, std::span<const std::u
     if (n == 0) weights = weights_of_sources(amplitudes.size());
     units.resize(amplitudes.size());
     for (std::size_t i = 0; i < amplitudes.size(); ++i) {
-      if (amplitudes[i] != 0) sources[n].add(weights[i], units[i] > 0 ? amplitudes[i] / units[i] : 1);
+      if (amplitudes[i] != 0)
+        sources[n].add(weights[i], units[i] > 0 ? amplitudes[i] / units[i] : 1);
     }
   });
   return {std::move(sources)};
@@ -337,8 +332,7 @@ std::vector<Projection> Amplitudes::project_places(const LocalSteps& steps,
   const auto projections = steps.project_from_rest(firings.size(), [&](std::size_t firing) {
     std::vector<double> amplitudes(onsets.size());
     for (std::size_t i = 0; i < amplitudes.size(); ++i) {
-      if (onsets[i] == firings[firing])
-        amplitudes[i] = weights[i] * std::max(units[i], kLeastUnit);
+      if (onsets[i] == firings[firing]) amplitudes[i] = weights[i] * std::max(units[i], kLeastUnit);
     }
     trial_->advance(amplitudes);
   });

@@ -78,8 +78,7 @@ class Amplitudes {
   [[nodiscard]] bool is_energy_within(double amplitude, double most) const;
 
   Trial* trial_;
-  mutable bool have_all_fired_ = false;  ///< With real exchanges.
-  std::vector<double> highs_;            ///< Each source's highest, and 0 at least.
+  std::vector<double> highs_;  ///< Each source's highest, and 0 at least.
   std::vector<double> lows_;
   std::vector<Projection> projections_;
 };

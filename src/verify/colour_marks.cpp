@@ -107,10 +107,10 @@ class ColourProbes {
       });
       trial_->step(recipe_->step);
     };
-    is_sent_ = is_sent_ || !trial_->try_silently(probe);
-    const auto before = trial_->exchanger().traffic().bytes_sent;
-    if (is_sent_) trial_->by_short_route(by_star_, probe);
-    bytes_sent_ = trial_->exchanger().traffic().bytes_sent - before;
+    exchange::Exchanger& exchanger = trial_->exchanger();
+    const exchange::Traffic before = exchanger.traffic();
+    is_sent_ ? trial_->by_short_route(by_star_, probe) : exchanger.expect_zeros(probe);
+    bytes_sent_ = exchanger.traffic().bytes_sent - before.bytes_sent;
     state.for_each([&]<class T>(std::span<T> values, std::size_t array) {
       const double unit = 1 / amplitude / sizes_[array];
       if (!is_marked(array)) return void(std::ranges::fill(values, 0));
@@ -154,6 +154,7 @@ class ColourProbes {
 
   void take_first_colour(bool tries_star) {
     answer(0, kTwinSize);
+    is_sent_ = trial_->subject().comm->any(bytes_sent_ > 0);
     const StateCopy twin = trial_->copy_state();
     answer(0, 1);
     const StateCopy first = trial_->copy_state();

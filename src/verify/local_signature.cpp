@@ -121,8 +121,9 @@ bool LocalSigner::take(double amplitude, Reply reply, double sources) {
   steps_.load_probe(reply == Reply::noise ? 0 : amplitude);
   const double filler = reply == Reply::zeros ? 0 : amplitude;
   const auto from_rest = [&] { exchanger.expect_zeros(step); };
-  const auto echo = amplitude == 0 ? exchanger.locally(exchanges_, 0, from_rest)
-                                   : exchanger.locally(exchanges_, filler, step, reply == Reply::echo);
+  const auto echo = amplitude == 0
+                        ? exchanger.locally(exchanges_, 0, from_rest)
+                        : exchanger.locally(exchanges_, filler, step, reply == Reply::echo);
   is_void_ |= !exchanger.uses().empty();
   add(scramble(echo.digest + 1) ^ echo.order);
   trial_->state().for_each([&](auto values, std::size_t array) {

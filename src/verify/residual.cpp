@@ -94,7 +94,8 @@ double Residual::take(int draw, double allowance, bool is_rough) {
   double boost = 1;
   if (!findings_->linear_in_sources) {
     const double probe = std::reduce(findings_->shares.begin(), findings_->shares.end());
-    const double size = std::max(amplitude(), noise / std::sqrt(probe));
+    const double size = std::max(amplitude_reaching(state.largest(), *identity_, *findings_),
+                                 noise / std::sqrt(probe));
     if (std::isnormal(size)) boost = power_of_two_above(findings_->amplitude / size);
   }
   state.scale(boost);
@@ -126,16 +127,6 @@ double Residual::most_by_whole_blocks() {
   return most / comm.all_reduce(state.highest_squares(findings_->round_off), MPI_SUM);
 }
 
-double Residual::energy() {
-  const double size = amplitude();
-  if (!std::isfinite(size)) return size;
-  if (!std::isnormal(size)) return 0;
-  const double unit = power_of_two_above(size);
-  return findings_->report_unit * std::abs(trial_->rough_energy(unit)) * unit * unit;
-}
-
-double Residual::amplitude() {
-  return amplitude_reaching(trial_->state().largest(), *identity_, *findings_);
-}
+double Residual::energy() { return energy_of_state(*trial_, *identity_, *findings_); }
 
 }  // namespace sbx::run

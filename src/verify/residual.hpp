@@ -34,8 +34,6 @@ class Residual {
 
  private:
   void take_real_step(double scale);
-  /// That of the probe which reaches the state's values.
-  double amplitude();
 
   Trial* trial_;
   const Identity* identity_;

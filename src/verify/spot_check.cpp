@@ -36,7 +36,7 @@ std::uint64_t SpotCheck::step_digest(Trial& trial) const {
 // An operator may have changed its route. A quiet array then holds what that does to a loud one.
 bool SpotCheck::same_sources(Trial& trial) const {
   const auto& sizes = identity_->sizes;
-  trial.repeat([&] { fire_sources(trial); });
+  fire_sources(trial);
   Sketch now = trial.state().sketch();
   double loudest = 0;
   for (std::size_t array = 0; array < sizes.size(); ++array) {

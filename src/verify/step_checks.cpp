@@ -28,6 +28,14 @@ double amplitude_reaching(std::span<const double> largest, const Identity& ident
   return amplitude;
 }
 
+double energy_of_state(Trial& trial, const Identity& identity, const Findings& findings) {
+  const double size = amplitude_reaching(trial.state().largest(), identity, findings);
+  if (!std::isfinite(size)) return size;
+  if (!std::isnormal(size)) return 0;
+  const double unit = power_of_two_above(size);
+  return findings.report_unit * std::abs(trial.rough_energy(unit)) * unit * unit;
+}
+
 bool StepChecks::begin() {
   identity_->typical_step = std::min(kTypicalStep, trial_->subject().last_step - 1);
   identity_->amplitude = 0;
@@ -113,8 +121,8 @@ Sketch StepChecks::replay_and_find_constants() {
   // A source's sketch holds the constants that a store has named, and a change's does not.
   const bool is_at_rest =
       std::ranges::max(start_largest_) == 0 && std::ranges::count(identity_->sizes, 0) == 0;
-  Sketch departure = first - (is_at_rest ? trial_->repeat_source(identity_->typical_step)
-                                         : change(!constants.empty()));
+  Sketch departure =
+      first - (is_at_rest ? trial_->source(identity_->typical_step) : change(!constants.empty()));
   if (identity_->knows_solver()) return departure;
   std::erase_if(constants, [&](std::size_t array) { return first.norm(array) != 0; });
   if (constants.size() == state_->size()) return departure;
@@ -266,7 +274,7 @@ double StepChecks::amplitude_of_source(const Sketch& sketch, bool spread_out) co
 }
 
 void StepChecks::choose_amplitudes(bool sources_are_known) {
-  take_source(trial_->repeat_source(identity_->typical_step));
+  take_source(trial_->source(identity_->typical_step));
   const auto n = findings_->loudest_step;
   const Sketch loudest_source = n == identity_->typical_step ? source_ : trial_->source(n);
   const double loudest = amplitude_of_source(loudest_source);
@@ -286,7 +294,7 @@ void StepChecks::choose_amplitudes(bool sources_are_known) {
 
 // A state of rest shows whatever the solver remembers of louder ones, and a clock of its own.
 void StepChecks::require_same_source() {
-  require_replay(source_ - trial_->repeat_source(identity_->typical_step));
+  require_replay(source_ - trial_->source(identity_->typical_step));
 }
 
 // A source may be far louder in an array with no energy than in the others, and so lift the lowest
@@ -440,10 +448,7 @@ Tiles StepChecks::take_tiles(std::int64_t n) {
   if (amplitude == 0) return {comm, *state_, 1, start_largest_};
   Tiles tiles(comm, *state_, amplitude, identity_->sizes);
   if (n == identity_->typical_step && source_.is_zero()) return tiles;
-  trial_->repeat([&] {
-    trial_->load_rest();
-    trial_->step(n);
-  });
+  trial_->from_rest([&] { trial_->step(n); });
   tiles.subtract({comm, *state_, amplitude, std::vector<double>(state_->size())});
   return tiles;
 }

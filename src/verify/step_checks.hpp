@@ -26,6 +26,9 @@ inline double loudest_probe(double precision) { return precision > 1e-10 ? 0x1p9
 double amplitude_reaching(std::span<const double> largest, const Identity& identity,
                           const Findings& findings);
 
+/// Roughly, and in the units of the reports. The state may have any size. Collective.
+double energy_of_state(Trial& trial, const Identity& identity, const Findings& findings);
+
 /// A check that fails sets `Findings::why_exact`, or throws `Exit::bad_input` if no run of this
 /// solver could be restarted. Call them in this order.
 class StepChecks {

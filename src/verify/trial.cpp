@@ -144,7 +144,6 @@ void Trial::take(const std::function<void()>& step) {
   exchanger().step([&] { call_solver(step); });
   const double real_s = as_real_step(watch.seconds(), exchanger(), before);
   ++steps_taken_;
-  silent_exchanges_ = 0;
   if (subject_.orders != nullptr && !exchanger().is_local())
     subject_.orders->emplace(exchanger().uses().begin(), exchanger().uses().end());
   watch_bytes();
@@ -245,33 +244,6 @@ bool Trial::has_dear_exact_route() const {
 
 void Trial::run_through(std::int64_t n) {
   from_rest([&] { by_short_route(true, [&] { step(n); }); });
-}
-
-bool Trial::try_silently(const std::function<void()>& work) {
-  // An iteration may never converge on copies.
-  constexpr std::size_t kMostExchanges = 256;
-  if (!has_dear_exact_route()) return false;
-  const exchange::Echo echo =
-      exchanger().locally(kMostExchanges, 0, [&] { exchanger().expect_zeros(work); });
-  silent_exchanges_ = static_cast<std::int64_t>(echo.exchanges);
-  return subject_.comm->all_reduce(echo.silent ? 1 : 0, MPI_MIN) == 1;
-}
-
-void Trial::repeat(const std::function<void()>& work) {
-  sends_sources_ = sends_sources_ || !try_silently(work);
-  if (sends_sources_) work();
-}
-
-Sketch Trial::repeat_source(std::int64_t n) {
-  repeat([&] {
-    load_rest();
-    step(n);
-  });
-  return state().sketch();
-}
-
-std::int64_t Trial::exchanges_of_last_step() const {
-  return std::max(std::ssize(exchanger().uses()), silent_exchanges_);
 }
 
 Sketch Trial::response(const Sketch& source, std::int64_t n, std::span<const double> sizes,

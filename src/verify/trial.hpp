@@ -150,17 +150,8 @@ class Trial {
   Sketch source(std::int64_t n);
   /// Takes it again only for its uses, or so that a callback can follow it.
   void run_through(std::int64_t n);
-  /// For `work` that loads a state and takes a step which has had real exchanges in this process.
-  /// It tries local ones first. If those send only zeros, they give the same result.
-  void repeat(const std::function<void()>& work);
-  /// `source`, in that way.
-  Sketch repeat_source(std::int64_t n);
-  /// That first try alone. Returns whether the result holds.
-  bool try_silently(const std::function<void()>& work);
   /// Whether exact exchanges take a route of their own, which is dear even for zeros.
   [[nodiscard]] bool has_dear_exact_route() const;
-  /// Those of the last step that stands for a real one, or 0. Not collective.
-  [[nodiscard]] std::int64_t exchanges_of_last_step() const;
   /// What it makes of a probe, less `source`, and per unit of amplitude.
   Sketch response(const Sketch& source, std::int64_t n, std::span<const double> sizes,
                   double amplitude, std::initializer_list<std::uint64_t> seeds = {1});
@@ -194,8 +185,6 @@ class Trial {
   std::int64_t steps_between_looks_ = 1;  ///< At the bytes; 0 if no rank has any.
   std::int64_t unagreed_looks_ = 0;
   const ClientData* own_change_ = nullptr;  ///< That those have found.
-  std::int64_t silent_exchanges_ = 0;
-  bool sends_sources_ = false;
   bool closed_ = false;
   bool bytes_are_lost_ = false;
   bool may_be_rough_ = true;

@@ -51,7 +51,7 @@ class Tank {
         float push = i == 3 ? source : i == 4 ? -source : 0;
         if (is_one_cell ? i == 60 : i % 32 >= 24) push -= damping * v_[i];
         const double before = v_[i];
-        v_[i] += push + kSpeed2 * force_[i];
+        v_[i] += push + (i == 60 ? speed2_of_a_cell : kSpeed2) * force_[i];
         u_[i] += v_[i];
         net_input_ += (before + v_[i]) * push / kSpeed2;
       }
@@ -83,6 +83,7 @@ class Tank {
   Run run;
   Solver solver;
   float damage = 0;  ///< Of the next step.
+  float speed2_of_a_cell = kSpeed2;
   int calls = 0;
 
  private:
@@ -129,6 +130,19 @@ TEST(Strides, DamageIsSeenInASpongeOfOneCell) {
       if (done == step) tank.damage = std::exchange(left, 0);
     };
     EXPECT_GT(tank.solve().steps_given_up, 0) << step;
+  }
+}
+
+// The comparison's edge modes have few digits, but each block's own share has all.
+TEST(Strides, ASaveSeesABodysSlightEditOfOneCell) {
+  for (const float factor : {1.0F, 1.001F}) {
+    const Folder folder;
+    Tank tank(long_budget(&folder), 0);
+    tank.solver.after_step = [&, own = tank.speed2_of_a_cell](std::int64_t done) {
+      tank.speed2_of_a_cell = done > 100 && done < 110 ? factor * own : own;
+      if (done == 105) tank.run.save_next();
+    };
+    EXPECT_EQ(tank.solve().why_exact.find("changed between") != std::string::npos, factor > 1);
   }
 }
 

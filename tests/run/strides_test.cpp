@@ -142,7 +142,14 @@ TEST(Strides, ASaveSeesABodysSlightEditOfOneCell) {
       tank.speed2_of_a_cell = done > 100 && done < 110 ? factor * own : own;
       if (done == 105) tank.run.save_next();
     };
-    EXPECT_EQ(tank.solve().why_exact.find("changed between") != std::string::npos, factor > 1);
+    std::string failure;
+    try {
+      failure = tank.solve().why_exact;
+    } catch (const Error& error) {
+      failure = error.what();
+    }
+    EXPECT_EQ(failure.empty(), factor == 1) << failure;
+    EXPECT_EQ(failure.find("changed between") != std::string::npos, factor > 1) << failure;
   }
 }
 

@@ -75,4 +75,14 @@ So the gain is in the saves and checks, of which this window has many. The plain
 | A transpose in C, Fortran, Python | +1%, +4%, +12% of 7.7 microseconds | 0, +1%, +1% | 0, 0, +1% |
 | A Laplacian by FFT | +1%, +3%, +5% | 0, 0, +1% | 0, -2%, 0 |
 
-The preload library added 2 to 4% to calls of 4 B to 40 kB that it leaves alone. The worst gap is Python's 0.9 microseconds a call, so none was worked on. The preload library was not timed over capped links.
+The preload library added 2 to 4% to calls of 4 B to 40 kB that it leaves alone. The worst gap is Python's 0.9 microseconds a call, so none was worked on.
+
+`bench.preload` took 150 steps of 96^3 on four machines of one rank, in two turns on a busy host. These are the gains over the plain program, with the worse turn.
+
+| | 100 MB/s | No cap |
+| --- | --- | --- |
+| Preloaded, with no bound | 0.98 (0.97) | 1.04 (0.97) |
+| `SBX_RELATIVE_ERROR=1e-5` | 1.44 (1.28) | 1.06 (1.01) |
+| Under a `Run` | **0.73** (0.70) | **0.49** (0.49) |
+
+**The last row is the worst gap, and was not mended.** So short a run stays exact, but still takes test steps: it made 4,320 and 2,592 calls, where the plain program makes 1,776. Its checks took 1.2 and 0.8 s of the 1.8 and 1.5 that it lost. A longer run was not timed.

@@ -63,8 +63,9 @@ By reading, the cause is the sum of the states, which now sets 35 bits a value a
 | MB/s | Mean step with saves, ms: 0.6 | Now | Gain | Median step: 0.6 | Now |
 | --- | --- | --- | --- | --- | --- |
 | 100 | 245.9 | 159.9 | 1.54 | 99.8 | 105.1 |
+| 25, cut short, so with no mean and no error | | | | 123.3 | 106.6 |
 
-So the gain is in the saves and checks, of which this window has many. The plain step gained nothing beyond the noise, and sends 8% more. Its link needs 15 ms and is hidden, so its floor is its own work: the own share takes 19 ms, the codec 12, the transport 11 and the passes along z 11.
+So the gain is in the saves and checks, of which this window has many. The plain step gained 1.16 times at 25 MB/s, where its link needs 62 ms and it waits 27. At 100 it gained nothing beyond the noise. It sends 8 to 10% more than 0.6, and we did not find out why. At 100 its link needs 15 ms and is hidden, so its floor is its own work: the own share takes 19 ms, the codec 12, the transport 11 and the passes along z 11.
 
 ## The languages and the preload library
 

@@ -37,7 +37,7 @@ def timeline(folder: Path) -> list[str]:
     def note(text: str, when: float) -> None:
         first[text] = min(first.get(text, when), when)
 
-    for event in (e for file in folder.glob("*/events.jsonl") for e in phases.json_lines(file)):
+    for event in (e for file in folder.glob("*/milestones.jsonl") for e in phases.json_lines(file)):
         if event["event"] in MILESTONES:
             note(f"start {event['incarnation']}: {event['event']} at step {event['step']}",
                  event["time"])

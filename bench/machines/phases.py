@@ -76,7 +76,7 @@ class Machines:
     def event_times(self, name: str) -> list[list[float]]:
         """For each start that has the event."""
         times = collections.defaultdict(list)
-        for event in (e for home in self.homes for e in json_lines(home / "events.jsonl")):
+        for event in (e for home in self.homes for e in json_lines(home / "milestones.jsonl")):
             if event["event"] == name:
                 times[event["incarnation"]].append(event["time"])
         return [times[start] for start in sorted(times)]

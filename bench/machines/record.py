@@ -20,7 +20,7 @@ from bench.machines.counters import Counters
 
 SAMPLE_S = 0.5
 MOST_STEPS = 400
-PACKED = ("log", "exit", "counters.json", "steps.json", "events.jsonl")
+PACKED = ("log", "exit", "counters.json", "steps.json", "milestones.jsonl")
 FOR_THE_CHECKER = ("history/*", "store/events.jsonl")
 RESULTS = ("out/summary.json", "out/energy.csv", "out/traces.npy", "store/events.jsonl")
 LONG_EVENTS = ("progress", "traces_audited", "machines_timed")
@@ -104,7 +104,7 @@ def main() -> int:
     (folder / "exit").write_text(f"{node.returncode}\n")
     (folder / "counters.json").write_text(json.dumps(changes))
     (folder / "steps.json").write_text(json.dumps(last_steps(folder)))
-    (folder / "events.jsonl").write_text(short_events(folder))
+    (folder / "milestones.jsonl").write_text(short_events(folder))
     if (folder / RESULTS[0]).exists():
         pack(folder, RESULTS, given.record.with_name(f"results-{given.record.name}"))
     pack(folder, PACKED + (FOR_THE_CHECKER if (folder / "history").exists() else ()), given.record)

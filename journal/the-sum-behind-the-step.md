@@ -57,6 +57,27 @@ The last box is so small that its rms swings by over 1% a step.
 No real run took a use again, so a scratch build made every 37th forecast 100 times too high. Three runs of 700 steps each withdrew 14 uses: on four machines, on two machines of two ranks, and by `Derivatives` with two threads asked for.
 Withdrawn blocks had bounds up to 3.3e-3 of the rms, and those that were used at most 1.92e-4. The errors were 5.7e-4 to 6.0e-4, and no run went exact.
 
+## A forecast that follows a trend
+
+On 128 machines the sum blocked for 37% of a step between steps 120 and 150, where the cap begins. The first forecast took eight steps to come even in a steady field, and a smooth change of 1% a step had none.
+Now two rules compete: that the rms stays, and that it changes as in the last step. The one that has missed less of late counts, from the fifth use on. An rms that swings smoothly by up to a tenth in a step always has a forecast, at most 12% too low.
+Where there is none, a rank that codes nothing no longer polls for the sum, but sleeps with its mates.
+
+**The wait for the sum was mostly another machine's lag.** We replayed the 128 machines' stage logs through a model of the step: two rounds, 10 ms a hop, and each machine's real times in each step. The real step took 270 ms.
+
+| The replay | ms |
+| --- | --- |
+| With no sum at all | 275 |
+| With a sum that takes 40 ms; 80; 120 | 275; 278; 291 |
+| With that of 120 ms started before the cosines | 276 |
+| With no sum, and hops of 0 ms; or eight rounds | 271; 270 |
+| With the own share done in the waits | 275 |
+| With a fifth less work on every machine | 221 |
+| With the hubs' work dealt by speed | 231 |
+| With equal machines, each with its own jitter | 214 |
+
+A machine's row and column pass its lag on to all within two steps, so a bound that needs no sum would gain about 1%. We built none, and went for [less work](weak-modes-by-lottery.md) and [the deal](hubs-by-speed.md).
+
 ## Not built
 
 - A forecast for a swinging field, from its last few values as a sum of sines. Such fields are mostly in small boxes, where a sum is cheap.

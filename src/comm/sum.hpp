@@ -24,8 +24,9 @@ class Sum {
   Sum& operator=(const Sum&) = delete;
   ~Sum();
 
-  /// Collective. In place: `values` change in `wait`, which must come before the next start.
-  void start(std::span<double> values);
+  /// Collective. In place: `values` change in `wait`, which must come before the next start. Of
+  /// the last `maxima` it finds the largest, and not the sum.
+  void start(std::span<double> values, std::size_t maxima = 0);
   /// Does nothing if none was started.
   void wait();
 
@@ -46,6 +47,7 @@ class Sum {
 
   std::uint64_t sums_ = 0;
   std::span<double> values_;
+  std::size_t summed_ = 0;  ///< So many of them.
   std::vector<double> parts_;
   std::vector<Request> requests_;
   enum class Stage : std::uint8_t { gathering, going_up, coming_down, done } stage_ = Stage::done;

@@ -44,6 +44,15 @@ TEST(Sum, GivesEveryRankTheSameTotalEachTime) {
   }
 }
 
+TEST(Sum, FindsTheLargestOfTheLastValues) {
+  const Communicator comm(MPI_COMM_WORLD);
+  Sum sum(comm);
+  std::array<double, 3> values{1, 1.0 * comm.rank(), -1.0 * comm.rank()};
+  sum.start(values, 2);
+  sum.wait();
+  EXPECT_THAT(values, testing::ElementsAre(comm.size(), comm.size() - 1, 0));
+}
+
 TEST(Sum, MovesInOtherWaits) {
   const Communicator comm(MPI_COMM_WORLD);
   Sum sum(comm);

@@ -44,6 +44,15 @@ TEST(RmsForecast, FollowsAFieldThatIsSteadyOrFadesOrGrows) {
   }
 }
 
+// As while a source fires: the rms changes by up to a tenth in a step, but smoothly.
+TEST(RmsForecast, FollowsAFieldThatSwellsAndFalls) {
+  const auto [forecasts, too_high, lowest_share] =
+      score([](int step) { return std::exp(2.5 * std::sin(0.04 * step)); });
+  EXPECT_EQ(forecasts, kSteps - 4);
+  EXPECT_EQ(too_high, 0);
+  EXPECT_GT(lowest_share, 0.88);
+}
+
 TEST(RmsForecast, IsNeverTooHighForAStandingWave) {
   for (const double period : {7.3, 40.0, 333.0, 3000.0}) {
     EXPECT_EQ(score([&](int step) { return std::abs(std::sin(6.28 * step / period)); }).too_high, 0)

@@ -8,32 +8,47 @@
 
 namespace sbx::exchange {
 
+/// The rms either stays, or changes as it did in the last step. The rule that has missed less of
+/// late counts.
 class RmsForecast {
  public:
   /// None while the rms is so unsteady that a safe margin would cost bits.
   [[nodiscard]] std::optional<double> next() const {
-    if (change_ > kMostChange || last_ == 0) return std::nullopt;
-    return last_ * (1 - kChangesOfMargin * change_ - kLeastMargin);
+    const double miss = std::min(miss_if_it_stays_, miss_if_it_goes_on_);
+    if (miss > kMostMiss || seen_ < kLeastSeen) return std::nullopt;
+    const double trend = miss < miss_if_it_stays_ ? std::min(trend_, 1.0) : 1;
+    return last_ * trend * (1 - kMissesOfMargin * miss - kLeastMargin);
   }
 
   void note(double rms) {
-    if (last_ > 0) {
-      const double change = std::min(std::abs(rms / last_ - 1), kLongestRemembered);
-      change_ = std::max(change, kMemory * change_);
-    }
+    if (!(rms > 0)) return void(*this = {});
+    const double trend = seen_ > 0 ? rms / last_ : 1;
+    remember(miss_if_it_stays_, trend);
+    if (seen_ > 1) remember(miss_if_it_goes_on_, trend / trend_);
+    trend_ = trend;
     last_ = rms;
+    seen_ = std::min(seen_ + 1, kLeastSeen);
   }
 
  private:
-  static constexpr double kMostChange = 0.01;
-  static constexpr double kChangesOfMargin = 3;
+  static constexpr double kMostMiss = 0.01;
+  static constexpr double kMissesOfMargin = 3;
   static constexpr double kLeastMargin = 1e-3;
   static constexpr double kMemory = 0.97;
-  /// After a change as large or larger, there is no forecast for 53 steps.
+  /// After a miss as large or larger, there is no forecast for 53 steps.
   static constexpr double kLongestRemembered = 0.05;
+  static constexpr int kLeastSeen = 4;
+
+  static void remember(double& miss, double ratio) {
+    miss = std::max(std::min(std::abs(ratio - 1), kLongestRemembered), kMemory * miss);
+  }
 
   double last_ = 0;
-  double change_ = 1.25 * kMostChange;  ///< The largest of late, as a share. It first sees 8.
+  double trend_ = 1;  ///< The last rms over the one before.
+  int seen_ = 0;
+  // The largest of late, as shares.
+  double miss_if_it_stays_ = 0;
+  double miss_if_it_goes_on_ = 0;
 };
 
 }  // namespace sbx::exchange

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "seating/surcharge.hpp"
+
 namespace sbx::seating {
 namespace {
 
@@ -29,14 +31,6 @@ double work_share(double x, double y) {
 
 double time_of(const Cost& cost, double share) {
   return cost.seconds * (cost.fixed_share + (1 - cost.fixed_share) * share);
-}
-
-/// A large prime factor makes a block's cosines dearer.
-double surcharge(std::int64_t planes) {
-  for (const int prime : {2, 3, 5, 7, 11, 13}) {
-    while (planes % prime == 0) planes /= prime;
-  }
-  return planes == 1 ? 1 : 1 + std::min(static_cast<double>(planes) / 1000, 0.2);
 }
 
 /// Each machine's side along `axis`, over the even one.

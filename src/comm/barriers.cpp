@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <bit>
 #include <chrono>
 #include <climits>
 #include <ctime>
@@ -21,9 +22,14 @@ using std::chrono::nanoseconds;
 
 /// Waking an idle core takes about as long.
 constexpr nanoseconds kYieldFor = std::chrono::microseconds(100);
-/// A sleeper wakes for MPI's collectives and for saves, each time after twice as long.
-constexpr nanoseconds kFirstSleep = std::chrono::milliseconds(2);
-constexpr nanoseconds kLongestSleep = std::chrono::milliseconds(20);
+/// A sleeper wakes for MPI's background collectives and for saves. That costs a virtual machine
+/// 0.2 ms, so it wakes once in a wait for each level of MPI's tree. A collective then takes about a
+/// step, of the three that it has.
+constexpr nanoseconds kShortestSleep = std::chrono::milliseconds(2);
+constexpr nanoseconds kLongestSleep = std::chrono::milliseconds(100);
+constexpr int kLeastWakes = 4;
+/// Open MPI takes a collective one round further in each poll, and has two rounds for each hop.
+constexpr int kPollsAWake = 4;
 
 // `std::atomic::wait` does not reach across processes.
 void futex(std::uint32_t& word, int operation, std::uint32_t value, const timespec* timeout) {
@@ -64,7 +70,7 @@ void Barriers::arrive(std::size_t barrier) noexcept {
   if (++std::atomic_ref(all.back()) == due) futex(all.back(), FUTEX_WAKE, INT_MAX, nullptr);
 }
 
-void Barriers::wait(std::size_t barrier) const {
+void Barriers::wait(std::size_t barrier) {
   const auto all = counts(barrier);
   const auto due = static_cast<std::uint32_t>(all[own_] * mates_.size());
   std::uint32_t seen = 0;
@@ -76,14 +82,23 @@ void Barriers::wait(std::size_t barrier) const {
     }
     return -1;
   };
+  last_waits_.resize(std::max(last_waits_.size(), barrier + 1));
+  const auto levels = static_cast<int>(std::bit_width(static_cast<unsigned>(comm_->size())));
+  const int wakes = std::max(levels, kLeastWakes);
+  const auto began = std::chrono::steady_clock::now();
+  const auto so_far = [&] { return std::chrono::steady_clock::now() - began; };
   wait_until(done, awaited, base::Stage::wait, [&](nanoseconds idle) {
     if (!shares_cores_ && idle < kYieldFor) return std::this_thread::yield();
+    auto sleep = std::max(last_waits_[barrier], so_far()) / wakes;
+    // Where something has moved in this wait, such as a save, more soon follows.
+    if (idle + kShortestSleep < so_far()) sleep = std::min(sleep, idle);
     const timespec timeout{.tv_sec = 0,
-                           .tv_nsec = std::clamp(idle, kFirstSleep, kLongestSleep).count()};
+                           .tv_nsec = std::clamp(sleep, kShortestSleep, kLongestSleep).count()};
     futex(all.back(), FUTEX_WAIT, seen, &timeout);
-    if (!done())
+    for (int poll = 0; poll < kPollsAWake && !done(); ++poll)
       std::ignore = comm_->probe(comm_->rank(), kPartingTag);  // MPI moves only in calls.
   });
+  last_waits_[barrier] = so_far();
 }
 
 }  // namespace sbx::comm

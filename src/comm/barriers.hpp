@@ -1,6 +1,7 @@
 // Barriers among some ranks of a machine. A rank sleeps in them, so its core is free for its mates.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -21,7 +22,7 @@ class Barriers {
 
   void arrive(std::size_t barrier) noexcept;
   /// Until all mates have arrived there as often as this rank. Background work goes on, slowly.
-  void wait(std::size_t barrier) const;
+  void wait(std::size_t barrier);
 
  private:
   Barriers(const Communicator& comm, std::span<const int> mates, bool shares_cores, Window window);
@@ -34,6 +35,7 @@ class Barriers {
   std::size_t own_;
   bool shares_cores_;
   Window window_;
+  std::vector<std::chrono::nanoseconds> last_waits_;  ///< By barrier.
 };
 
 }  // namespace sbx::comm

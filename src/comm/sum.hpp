@@ -31,7 +31,7 @@ class Sum {
   void wait();
 
  private:
-  /// Returns whether the sum moved on.
+  /// Returns whether the sum moved on in a way that anybody waits for.
   bool advance();
   /// This rank's subtotal, the total, and then the subtotal of each child.
   std::span<double> part(std::size_t index);
@@ -51,6 +51,7 @@ class Sum {
   std::vector<double> parts_;
   std::vector<Request> requests_;
   enum class Stage : std::uint8_t { gathering, going_up, coming_down, done } stage_ = Stage::done;
+  bool is_awaited_ = false;
   std::optional<Hook> hook_;
 };
 

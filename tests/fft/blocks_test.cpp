@@ -7,10 +7,12 @@
 
 #include <fstream>
 
+#include "checkpoint/test_steps.hpp"
 #include "comm/threads.hpp"
 #include "reference.hpp"
 #include "run/access.hpp"
 #include "settings.hpp"
+#include "spectral/fft/star/balance.hpp"
 
 // If set, the kernel attaches no window to this process. MPI asks for no place.
 static bool is_refused = false;
@@ -126,6 +128,71 @@ TEST(Blocks, ServeSeveralOperatorsAndExactUsesInTurn) {
       laplacian.step();
     }
   }
+}
+
+/// The row of the mesh whose blocks say that they are slow.
+int slow_row = 0;
+
+TEST(Blocks, PassTheirHubsWorkOnIfTheyAreSlowButNotInTestSteps) {
+  constexpr Index3 kDeep{48, 24, 288};
+  const int x = world_rank() / 2;
+  const Box box{{12 * x, 12 * (world_rank() % 2), 0}, {12, 12, kDeep[2]}};
+  const Variable direct("SBX_COMBINE", "0");
+  spectral::star::change_timing_in_test = [](spectral::star::Timing& timing) {
+    timing = {world_rank() / 2 == slow_row ? 2.0 : 1.0, 2};
+  };
+  for (const auto& job : {std::pair(kApart, symbols::laplacian()),
+                          {{0, 0, 1, 1, 2, 2, 3, 3}, symbols::gradient(0.5, 0.8)}}) {
+    const auto machine = on(job.first);
+    const auto& terms = job.second;
+    const auto in = random_inputs<double>(terms, kDeep);
+    const auto expected = reference(terms, in, kDeep, kSpacing);
+    sbx::Run run(MPI_COMM_WORLD,
+                 {.steps = 1'000'000, .compress = Compress::always, .time_budget_s = HUGE_VAL});
+    auto op = Fft<double>(run, {kDeep, kSpacing, box}).plan(terms);
+    auto& exchanger = run::exchanger_of(run);
+    std::vector<std::vector<double>> out;
+    const auto step = [&] {
+      exchanger.step([&] { out = apply<double>(op, in, expected.size(), kDeep, box); });
+    };
+    const auto test_step = [&] {
+      const checkpoint::TestSteps testing(run::checkpointer_of(run).kept());
+      exchanger.take_traffic();
+      exchanger.aside([&] { exchanger.by_lossy_routes(step); });
+      return std::pair(out, exchanger.take_traffic().bytes_sent);
+    };
+    // A hub that has shed its work sends no answers.
+    const auto bytes_of_the_rest = [&] {
+      for (int n = 0; n < 14; ++n) {
+        exchanger.take_traffic();
+        step();
+        EXPECT_LT(error_of(out.back(), part_of<Exact>(expected.back(), kDeep, box)), 1e-5);
+      }
+      return sum(x == slow_row ? static_cast<double>(exchanger.take_traffic().bytes_sent) : 0);
+    };
+    step();
+    const auto even = test_step();
+    step();
+    // The first leg back stays lossless, so its answers are most of the bytes.
+    const auto first_leg = std::ranges::min(exchanger.uses()).plan;
+    for (const auto use : exchanger.uses()) {
+      if (use.plan != first_leg + 1) exchanger.set_noise(use, std::array{codec::Noise{1e-7}});
+    }
+    exchanger.cap_bounds(2e-4);
+    slow_row = 1;
+    for (int n = 0; n < 11; ++n) step();
+    exchanger.take_traffic();
+    step();
+    const double at_first =
+        sum(x == slow_row ? static_cast<double>(exchanger.take_traffic().bytes_sent) : 0);
+    EXPECT_LT(bytes_of_the_rest(), 0.9 * at_first);
+    EXPECT_EQ(test_step(), even);
+    slow_row = 3;
+    bytes_of_the_rest();
+    EXPECT_LT(bytes_of_the_rest(), 0.9 * at_first);
+    EXPECT_EQ(test_step(), even);
+  }
+  spectral::star::change_timing_in_test = nullptr;
 }
 
 TEST(Blocks, SendWhatOneRankOnEachMachineWould) {

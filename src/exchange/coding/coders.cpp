@@ -55,6 +55,13 @@ class TypedCoders final : public Coders {
 
   void withdraw(const Piece& piece) override { encoders_.erase({piece.site.use, piece.slot}); }
 
+  void keep_only(const std::set<std::size_t>& sent,
+                 const std::set<std::size_t>& received) override {
+    std::erase_if(encoders_, [&](const auto& entry) { return !sent.contains(entry.first.second); });
+    std::erase_if(decoders_,
+                  [&](const auto& entry) { return !received.contains(entry.first.second); });
+  }
+
   void forget() override {
     encoders_.clear();
     decoders_.clear();

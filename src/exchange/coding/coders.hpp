@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -48,6 +49,9 @@ class Coders {
 
   /// The piece's last payload is not sent. Its decoder will see a gap, and start again too.
   virtual void withdraw(const Piece& piece) = 0;
+  /// Frees the coders of all other slots.
+  virtual void keep_only(const std::set<std::size_t>& sent,
+                         const std::set<std::size_t>& received) = 0;
   /// Frees every coder, with its history.
   virtual void forget() = 0;
 };

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/assert.hpp"
 #include "base/bytes.hpp"
 #include "base/checksum.hpp"
 #include "exchange/layout/chunks.hpp"
@@ -184,6 +185,18 @@ Agreed agree_on(const comm::Communicator& comm, const Layout& layout, int value_
   }
   agreed.grid = {most[0], most[1], most[2]};
   agreed.most_sent = most[3];
+  return agreed;
+}
+
+Agreed in_order(const comm::Communicator& comm, const Layout& layout) {
+  Agreed agreed{layout, {}, {}};
+  const auto sort = [&](std::vector<Block>& blocks, Positions& positions) {
+    for (Block& block : blocks) block = dense(block);
+    const std::string complaint = normalise(blocks, positions, comm.get(), comm.get());
+    SBX_ASSERT(complaint.empty());
+  };
+  sort(agreed.layout.send, agreed.send);
+  sort(agreed.layout.receive, agreed.receive);
   return agreed;
 }
 

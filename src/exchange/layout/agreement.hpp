@@ -32,6 +32,10 @@ enum class Arrays : std::uint8_t { one_a_side, one_each };
 Agreed agree_on(const comm::Communicator& comm, const Layout& layout, int value_bytes,
                 Arrays arrays = Arrays::one_a_side);
 
+/// The same for sound blocks of whole arrays, with no message. It leaves the figures of all ranks
+/// 0.
+Agreed in_order(const comm::Communicator& comm, const Layout& layout);
+
 /// Collective. Returns rank 0's operator: the codec needs the same bits at both ends of a pair, and
 /// the last bit of a cosine depends on the CPU. Refuses operators that differ by more than that.
 LineOperator agree_on(const comm::Communicator& comm, const LineOperator& mine);

@@ -28,6 +28,7 @@ Cap::Cap(const comm::Communicator& comm, exchange::Exchanger& exchanger, fft::Wa
       inputs_(std::move(inputs)),
       sum_(comm),
       sums_(kParts * inputs_.size() + all_inputs * bands),
+      all_inputs_(all_inputs),
       bands_(bands) {}
 
 bool Cap::set_by_forecast() {
@@ -52,7 +53,8 @@ void Cap::add(std::span<const Squares> squares) {
 
 void Cap::start_sum() {
   has_started_ = true;
-  waits_->timed([this] { sum_.start(sums_, true_bands().size()); });
+  sums_.insert(sums_.end(), riders_.begin(), riders_.end());
+  waits_->timed([this] { sum_.start(sums_, sums_.size() - kParts * inputs_.size()); });
 }
 
 void Cap::await_sum() {
@@ -70,7 +72,9 @@ double Cap::true_rms(std::size_t place) const {
   return std::isnormal(rms) ? rms : 0;
 }
 
-std::span<double> Cap::true_bands() { return std::span(sums_).subspan(kParts * inputs_.size()); }
+std::span<double> Cap::true_bands() {
+  return std::span(sums_).subspan(kParts * inputs_.size(), all_inputs_ * bands_);
+}
 
 std::span<const double> Cap::loudest_bands() {
   wants_bands_ = true;
@@ -113,7 +117,8 @@ bool Cap::end_use() {
       }
     }
   }
-  std::ranges::fill(sums_, 0);
+  std::ranges::copy(std::span(sums_).last(riders_.size()), riders_.begin());
+  sums_.assign(sums_.size() - riders_.size(), 0);
   has_started_ = false;
   return !std::exchange(is_forecast_, false) || has_held;
 }

@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "comm/sum.hpp"
@@ -33,6 +34,10 @@ class Cap {
   /// Each thread's, by input. Then `start_sum` is collective.
   void add(std::span<const Squares> squares);
   void start_sum();
+  /// Before that, on every rank alike: these go with the sum. After `end_use`, `riders` has the
+  /// largest of each.
+  void take_along(std::vector<double> riders) { riders_ = std::move(riders); }
+  [[nodiscard]] std::span<const double> riders() const { return riders_; }
   [[nodiscard]] bool has_started_sum() const { return has_started_; }
   /// Does nothing if none is under way.
   void await_sum();
@@ -54,9 +59,11 @@ class Cap {
   fft::Waits* waits_;
   std::vector<Input> inputs_;
   comm::Sum sum_;
-  /// The parts of each input's `Squares`, and then the largest of each band's.
+  /// The parts of each input's `Squares`, and then the largest of each band's and each rider.
   std::vector<double> sums_;
+  std::size_t all_inputs_;
   std::int64_t bands_;
+  std::vector<double> riders_;
   std::vector<double> loudest_;  ///< Of late.
   bool has_started_ = false;
   bool is_forecast_ = false;

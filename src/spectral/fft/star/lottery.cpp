@@ -13,7 +13,8 @@ namespace {
 using base::square;
 
 /// The bound on the lottery's variance in a mode, over what the codec may add there. The bound is
-/// loose: the strongest weak pair then gets up to about the codec's noise, and a leg 3% more in all.
+/// loose: the strongest weak pair then gets up to about the codec's noise, and a leg 3% more in
+/// all.
 constexpr double kShareOfNoise = 3;
 
 }  // namespace

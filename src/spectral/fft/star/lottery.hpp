@@ -1,5 +1,6 @@
 // In a quiet band most edge modes are far under the noise, so the codec would send them only by
-// chance. The lottery takes that chance before they are computed. See journal/weak-modes-by-lottery.md.
+// chance. The lottery takes that chance before they are computed. See
+// journal/weak-modes-by-lottery.md.
 //
 // With `C` for a line's couplings and `S` for those among its strong modes, a band gets `S`, and
 // once in `kOdds` uses `S + kOdds (C - S)`. That is `C` on average, so it adds noise and no bias.

@@ -12,10 +12,12 @@ Incompact3d 4.1, its Taylor-Green vortex at 65^3 for 150 steps, on four nodes of
 | | s | Fewer bytes |
 | --- | --- | --- |
 | Alone | 89.2 | |
-| Preloaded, in turns with the rows below | 51.9, 53.5, 54.5 | 4.8 |
+| Preloaded, in turns with the rows below | 51.9, 53.5, and for the last row **54.5, 57.3, 59.3** | 4.8 |
 | With checkpoints: the survey on real steps | 56.7 | 4.0 |
 | And stray calls take any like plan | 64.0, while the host was busiest | 7.5 |
-| **And the script waits for step 2** | **51.7** | 4.0 |
+| **And the script waits for step 2** | **51.7, 56.8, 56.4** | 4.0 |
+
+A fourth run of the last row had no partner. Its steps slowed from 0.4 s to over 1 s, with the same bytes, and our time limit stopped it at step 114, after about 90 s. The host's load was near 70, and we did not trace it.
 
 The last kinetic energy was within 2.1e-9 of the plain run's when preloaded, and within 2.8e-9 with checkpoints. The dissipation was within 3.2e-8 and 5e-7.
 

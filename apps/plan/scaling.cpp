@@ -12,8 +12,10 @@
 namespace sbx::cli {
 namespace {
 
-/// A block this thick spends as long on its edges and its messages as on its cells.
-constexpr double kPlanesOfFixedCosts = 32;
+/// A block this thick spends as long on its edge modes as on its cells. Only steps that have those
+/// shrink their bytes this much.
+constexpr double kPlanesOfEdgeModes = 32;
+constexpr double kRatioOfEdgeModes = 10;
 /// An audit of more than this share of the steps, and over `kShortAudit`, grows as they do.
 constexpr double kLongAuditShare = 0.25;
 constexpr double kShortAudit = 100;
@@ -25,11 +27,11 @@ double cells(const Size& size) { return static_cast<double>(volume(size.grid)); 
 double count(std::int64_t number) { return static_cast<double>(number); }
 
 /// In proportion to the cores' time for a step.
-double work(const Size& size, const Target& target) {
+double work(const Size& size, const Target& target, bool has_edge_modes) {
   const double workers =
       std::min<double>(size.ranks, count(size.machines) * target.cores.value_or(size.ranks));
   const double planes = std::sqrt(count(size.grid[0]) * count(size.grid[1]) / size.machines);
-  return cells(size) / workers * (1 + kPlanesOfFixedCosts / planes);
+  return cells(size) / workers * (1 + (has_edge_modes ? kPlanesOfEdgeModes / planes : 0));
 }
 
 /// The same for the bytes of a step.
@@ -42,15 +44,41 @@ double on_link_s(double bytes, const Size& size) {
 /// Steps for each node along a side. The waves of runs that have the same fill their boxes alike.
 double crossings(const Size& size) { return count(size.steps) / std::cbrt(cells(size)); }
 
+/// An array that is much thinner than the grid, as a PML's memory is, stays as thin.
+double growth_of_state(const Trial& trial, const Index3& grid) {
+  const Index3& then = trial.size.grid;
+  double before = 0;
+  double after = 0;
+  for (const Index3& array : trial.arrays.empty() ? std::vector{then} : trial.arrays) {
+    double values = count(volume(array));
+    before += values;
+    for (int axis = 0; axis < 3; ++axis) {
+      if (count(array[axis]) > 0.9 * count(then[axis]))
+        values *= count(grid[axis]) / count(then[axis]);
+    }
+    after += values;
+  }
+  return after / before;
+}
+
+/// See docs/checkpoint-codec.md: a small state with no weights is not worth rounding.
+bool was_too_small_to_round(const Trial& trial, const Index3& grid) {
+  constexpr double kLeastValues = 1 << 19;
+  const double values = trial.state_bytes / trial.value_bytes;
+  return trial.is_lossy && !trial.rounds_checkpoints && values < kLeastValues &&
+         values * growth_of_state(trial, grid) >= kLeastValues;
+}
+
 Prediction scale(const Trial& trial, const Target& target) {
   const Size& from = trial.size;
   Size to = target.size;
   if (to.link_bytes_per_s == 0)
     to.link_bytes_per_s =
         from.link_bytes_per_s * from.ranks / from.machines * to.machines / to.ranks;
-  const double more_work = work(to, target) / work(from, target);
+  const bool has_edge_modes = trial.bytes_raw > kRatioOfEdgeModes * trial.bytes_sent;
+  const double more_work = work(to, target, has_edge_modes) / work(from, target, has_edge_modes);
   const double more_traffic = from.machines > 1 ? traffic(to) / traffic(from) : 0;
-  const double more_cells = cells(to) / cells(from);
+  const double more_state = growth_of_state(trial, to.grid);
   const double more_steps = count(to.steps) / count(from.steps);
 
   const double link_then_s = on_link_s(trial.bytes_sent, from);
@@ -61,16 +89,18 @@ Prediction scale(const Trial& trial, const Target& target) {
     const double link_s = link_then_s > 0 ? link_share * then_s * run.link_s / link_then_s : 0;
     return overlapped(link_s, more_work * then_s * std::cbrt(1 - std::pow(link_share, 3)));
   };
-  // Test steps wait for the whole blocks that some of them send.
+  run.step_s = step_like(trial.step_s);
+  const double slower = run.step_s / trial.step_s;
+  // Test steps wait for the whole blocks that some of them send, and in an exact run all do.
   const auto tests_like = [&](double then_s, double raw_steps) {
     const double raw_then_s = on_link_s(trial.bytes_raw, from);
     if (raw_then_s == 0) return more_work * then_s;
+    if (2 * trial.bytes_sent > trial.bytes_raw) return slower * then_s;
     const double waits_s = std::min(raw_steps * raw_then_s, 0.8 * then_s);
     return more_work * (then_s - waits_s) +
            waits_s * on_link_s(more_traffic * trial.bytes_raw, to) / raw_then_s;
   };
 
-  run.step_s = step_like(trial.step_s);
   const double early = std::min(count(from.steps), count(to.steps));
   run.steps_s = trial.unevenness *
                 (early * step_like(trial.early_step_s) + (count(to.steps) - early) * run.step_s);
@@ -80,7 +110,6 @@ Prediction scale(const Trial& trial, const Target& target) {
   run.looks_s =
       tests_like(trial.looks_s / looks_in(from.steps), kRawStepsOfALook) * looks_in(to.steps);
 
-  const double slower = run.step_s / trial.step_s;
   const double audit_steps = trial.audit_s / trial.step_s;
   const bool has_long_audit =
       audit_steps > std::max(kLongAuditShare * count(from.steps), kShortAudit);
@@ -99,12 +128,11 @@ Prediction scale(const Trial& trial, const Target& target) {
   run.saves_s = std::ceil(saves) * tests_like(trial.save_s, kRawStepsOfASave);
   run.finish_s = tests_like(trial.finish_s, HUGE_VAL);
 
-  const double raw_bytes = more_cells * trial.state_bytes;
-  run.result_bytes = trial.result_bytes > 0 ? more_cells * trial.result_bytes : raw_bytes;
-  run.checkpoint_bytes =
-      trial.rounds_checkpoints ? more_cells * trial.checkpoint_bytes : run.result_bytes;
-  if (trial.rounds_checkpoints &&
-      (trial.checkpoint_bytes == 0 || crossings(to) > 1.2 * crossings(from))) {
+  const double raw_bytes = more_state * trial.state_bytes;
+  run.result_bytes = trial.result_bytes > 0 ? more_state * trial.result_bytes : raw_bytes;
+  const bool rounds = trial.rounds_checkpoints || was_too_small_to_round(trial, to.grid);
+  run.checkpoint_bytes = rounds ? more_state * trial.checkpoint_bytes : run.result_bytes;
+  if (rounds && (trial.checkpoint_bytes == 0 || crossings(to) > 1.2 * crossings(from))) {
     const double filled =
         raw_bytes * bits_of_a_filled_checkpoint(trial.tolerance) / (8 * trial.value_bytes);
     run.checkpoint_bytes = std::max(run.checkpoint_bytes, std::min(filled, run.result_bytes));
@@ -149,6 +177,8 @@ std::vector<std::string> doubts_of(std::span<const Trial> trials, const Size& to
           "and let its waves reach the receivers",
           name));
     }
+    if (was_too_small_to_round(trial, to.grid))
+      doubts.push_back(name + " was too small to round its checkpoints, so their size is a guess");
     if (trial.size.machines == 1 && to.machines > 1) {
       doubts.push_back(name + " had one machine, so the plan has no network. Give it several");
     } else if (was_faster && trial.bytes_sent > 0.9 * trial.bytes_raw) {

@@ -35,10 +35,12 @@ void read_grid(const std::set<fs::path>& stores, Trial& trial) {
   for (const auto& run : survey.runs()) {
     const checkpoint::Catalog catalog(run);
     for (const auto& saved : catalog.checkpoints()) {
-      if (!saved.manifest) continue;
+      if (!saved.manifest || !trial.arrays.empty()) continue;
       for (const checkpoint::Item& item : saved.manifest->state().items) {
         const Index3 grid{item.grid[0], item.grid[1], item.grid[2] / (item.is_complex ? 2 : 1)};
-        if (item.name.starts_with("sbx.") || volume(grid) <= volume(trial.size.grid)) continue;
+        if (item.name.starts_with("sbx.") || volume(grid) == 0) continue;
+        trial.arrays.push_back(grid);
+        if (volume(grid) <= volume(trial.size.grid)) continue;
         trial.size.grid = grid;
         trial.value_bytes = item.value_bytes;
       }

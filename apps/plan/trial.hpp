@@ -44,6 +44,7 @@ struct Trial {
 
   bool is_lossy = false;
   bool rounds_checkpoints = false;
+  std::vector<Index3> arrays{};  ///< The grids of the state's, if a checkpoint is at hand.
   int value_bytes = 4;
   double state_bytes = 0;       ///< Raw.
   double checkpoint_bytes = 0;  ///< The largest that was rounded, or 0.

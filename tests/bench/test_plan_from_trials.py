@@ -68,6 +68,16 @@ def test_the_same_blocks_on_more_machines_take_what_the_trials_show(tmp_path: Pa
     assert plan(few, more, *larger)["step_s"] == pytest.approx(STEP_S * 1.2**3, 1e-2)
 
 
+def test_a_trial_too_small_to_round_its_checkpoints_does_not_bind_the_run(tmp_path: Path) -> None:
+    log = write_trial(tmp_path / "a") / "events.jsonl"
+    text = log.read_text().replace('"error_energy": 1.0', '"error_energy": 0')
+    log.write_text(text.replace('checkpoints": 1', 'checkpoints": 0')
+                   .replace("32000000", "1000000"))
+    larger = plan(tmp_path / "a", "--set=grid=[256,256,256]")
+    assert larger["checkpoint_bytes"] == pytest.approx(8e6 * 7.3 / 32)
+    assert "too small" in larger["doubts"][0]
+
+
 def test_a_starved_link_sets_the_step(tmp_path: Path) -> None:
     assert plan(write_trial(tmp_path / "a"), "--link=0.1")["step_s"] == pytest.approx(
         SENT / 8 / 0.1e6, 1e-2)

@@ -1,4 +1,5 @@
 """A supervisor notices hangs outside a Run, takes no work for one, and outwaits a lost host."""
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -112,3 +113,20 @@ def test_a_zombie_of_a_ranks_script_is_no_dead_rank(tmp_path: Path) -> None:
                "os.execv(sys.argv[1], sys.argv[1:])")
     result = supervise("", tmp_path, "", [*MPIRUN, sys.executable, "-c", wrapper])
     assert result.returncode == 0 and "has hung" not in result.stderr
+
+
+@pytest.mark.skipif(CACHE["SBX_PYTHON"] != "ON", reason="the Python package is not built")
+def test_naps_in_a_collective_before_the_first_run_are_no_work(tmp_path: Path) -> None:
+    """The others crowd one core, so they nap for long."""
+    program = """if True:
+        import signal, sbx
+        from mpi4py import MPI
+        for turn in range(2):
+            if turn == 1 and MPI.COMM_WORLD.rank == 0:
+                signal.pause()
+            sbx.assign_archives(MPI.COMM_WORLD, "", "")"""
+    result = sbx("run", "--machines=1", "--ranks=4", f"--store={tmp_path}/stores",
+                 "--stall-timeout=3", "--max-failures=1", "--",
+                 "taskset", "-c", min(os.sched_getaffinity(0)), PYTHON, "-c", program,
+                 env={"PYTHONPATH": str(BUILD / "python")})
+    assert result.returncode == 70 and "outside a Run" in result.stderr, result.stderr

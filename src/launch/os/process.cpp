@@ -221,12 +221,16 @@ void adopt_orphans() {
   prctl(PR_SET_CHILD_SUBREAPER, 1);
 }
 
+bool signal_descendants(int signal) {
+  const std::vector<pid_t> own = descendants();
+  for (const pid_t pid : own) kill(pid, signal);
+  return !own.empty();
+}
+
 void kill_descendants() {
   const Time deadline = monotonic_now() + Time{1000};
   for (Time pause{2}; reap() && monotonic_now() < deadline; pause *= 2) {
-    const std::vector<pid_t> own = descendants();
-    if (own.empty()) return;
-    for (const pid_t pid : own) kill(pid, SIGKILL);
+    if (!signal_descendants(SIGKILL)) return;
     std::this_thread::sleep_for(std::min(pause, Time{50}));
   }
 }

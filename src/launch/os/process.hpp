@@ -62,6 +62,8 @@ std::optional<int> status_if_stuck(pid_t child);
 /// Makes orphaned descendants our children, so that `kill_descendants` finds them. It spares the
 /// children that this process has inherited by now, such as the `tee` of its log.
 void adopt_orphans();
+/// Returns whether there was any.
+bool signal_descendants(int signal);
 /// Kills and reaps them. One that is stuck in the kernel is left behind after a second.
 void kill_descendants();
 

@@ -50,7 +50,7 @@ void ProcessWatch::add_to(PulseSample& sample, Time now) {
     return processes_.clear();
   }
   if (now >= next_scan_) {
-    if (next_scan_ > Time{0}) sample.moved |= scan(sample.arriving);
+    if (next_scan_ > Time{0}) sample.moved |= scan(sample);
     ask_to_show_waits(
         std::ranges::any_of(processes_, [](auto& entry) { return entry.second.is_idle_rank; }));
     if (sample.moved) looked_.reset();
@@ -68,12 +68,12 @@ void ProcessWatch::add_to(PulseSample& sample, Time now) {
   sample.asleep = !ranks_ || waiting < *ranks_;
 }
 
-bool ProcessWatch::scan(const std::vector<int>& arriving) {
+bool ProcessWatch::scan(const PulseSample& sample) {
   std::map<pid_t, Process> before = std::exchange(processes_, {});
   bool moved = false;
   std::vector<pid_t> moved_a_little;
   for (const pid_t pid : all_processes()) {
-    if (std::ranges::count(arriving, pid) > 0 || !has_variable(pid, variable_)) continue;
+    if (std::ranges::count(sample.arriving, pid) > 0 || !has_variable(pid, variable_)) continue;
     Process& process = processes_[pid] = before[pid];
     process.stat = stat_of(pid);
     const base::Usage usage = usage_of(pid);
@@ -84,7 +84,7 @@ bool ProcessWatch::scan(const std::vector<int>& arriving) {
       process.is_idle_rank = process.idle_scans == kScansOfIdleRank &&
                              shares_memory_with_ranks(pid, process.stat.parent);
     }
-    if (!process.update(usage)) continue;
+    if (!process.update(usage, std::ranges::count(sample.napping, pid) > 0)) continue;
     const auto ticks = static_cast<double>(added.ticks());
     const auto bytes = static_cast<double>(added.transfers);
     moved |= ticks > kMostTicksOfMonitor_per_s * seconds(period_) + 1 ||
@@ -129,11 +129,14 @@ bool ProcessWatch::touches_memory(Time now) {
   return false;
 }
 
-bool ProcessWatch::Process::update(const base::Usage& usage) {
+bool ProcessWatch::Process::update(const base::Usage& usage, bool naps) {
   const bool transferred = usage.transfers != last.transfers;
-  const bool slept = std::exchange(last, usage) == usage;
+  // Naps take so few ticks that they would pass for sleep and new waits in turn.
+  const bool slept = std::exchange(last, usage) == usage && !naps;
   const base::Usage added = usage - judged;
-  if (!transferred && !slept && !added.can_be_judged()) return false;
+  if (!transferred && !slept && !added.can_be_judged()) {
+    return naps && !std::exchange(polls, true);
+  }
   judged = usage;
   const bool worked = transferred || (!slept && added.is_in_user_mode());
   const bool polled = std::exchange(polls, !worked && !slept);

@@ -37,12 +37,12 @@ class ProcessWatch {
     int idle_scans = 0;         ///< In a row.
     bool is_idle_rank = false;  ///< It has long been idle, and shares memory with other ranks.
 
-    /// Returns whether it has got on.
-    bool update(const base::Usage& usage);
+    /// Returns whether it has got on. It `naps` if it says that it is in a wait of sbx's.
+    bool update(const base::Usage& usage, bool naps);
   };
 
   /// Returns whether any process has got on.
-  bool scan(const std::vector<int>& arriving);
+  bool scan(const PulseSample& sample);
   /// Whether one has been busy in the kernel, or messages have passed through shared memory. Call
   /// it after each scan that found no work.
   bool touches_memory(Time now);

@@ -37,4 +37,5 @@ The first script is now that of step 2. A call that the survey releases later as
 ## What is left
 
 Transposes in the output task go raw, where the bare library compresses them. Here that is 230 ms in every tenth step, and the better histories pay for it. A program that spends most of its exchanges there would fall behind.
+A smaller case with `--kill 1` resumed from step 50 on a spare, and its last energy was within 5e-9 of an unbroken run's. On overloaded cores it shrank its bytes only 1.8 times, before the kill too, and the unbroken run 3.5 times. We take that for `auto`'s choice, but did not trace it.
 A large array that is transposed in each step and never changes stays raw too.

@@ -78,3 +78,34 @@ By edges it shrank 16 times over the whole run, where the prototype's late steps
 
 That profile had 2.2% in checksums. A run with no test steps hashed its whole state in every step, to see swapped buffers. Where a step has changed 24 of an array's 512 samples, they decide alone whether it or the next step has rested, so the hash is now skipped there.
 The gain was too small to show in that solver's time.
+
+## The shortest waves
+
+A tester's checkerboard had 3.3 times the FFT's error, and we took the level to be too high for it. **It is not the level.** With the noise of every leg cut a hundredfold, the error was 7.37 in place of 7.40, and a cut a hundred times finer changed nothing.
+
+| Input of a Laplacian, in 2^-24 x its rms x the rms gain | FFT | At round-off | With no noise |
+| --- | --- | --- | --- |
+| Long waves | 1.50 | 1.75 | 1.57 |
+| White | 2.82 | 3.64 | 3.56 |
+| A checkerboard whose size varies slowly by 30% | 7.63 | 7.06 | 7.00 |
+| The checkerboard, with 0.1% of long waves | 2.21 | 7.40 | 7.37 |
+| The checkerboard alone | 1.31 | 7.20 | |
+
+The result's rms is 2.7 of those units there, and both routes round it by about 2.7 x 2^-24. But an FFT adds and subtracts a pure tone of period 2 exactly, so it is lucky on just that input, as it is on a constant. No other order of sums can match that, with any level.
+
+| Option | Why not |
+| --- | --- |
+| Whole blocks wherever the result is large beside the input | It ends a sound program's compression, takes one more sum in each use, and misses a checkerboard along one axis |
+| Take the eight such modes out, and treat them exactly | A pass and a sum in each use. An FFT is lucky on other pure tones too: one had 2.4 against 7.75 |
+| **State the bound against what an FFT has on noise** | Chosen |
+
+So the promise was ill put, and **I changed its words,** not the code. Its unit is now the larger of the result's rms and the input's rms times the rms gain. An FFT has 2.9 x 2^-24 of that on white noise.
+Eleven operators had at most 4.5 on white, short and checkered fields, and a test holds them to twice the FFT's.
+
+## An ignition
+
+The watch read the energy every 32 steps, and took a fourfold rise for damage. A mixture that ignites does that in ten steps.
+Only taking the steps again could tell it from a flip, and that needs a copy of the state or a restart. To stop watching a solver whose energy has been rising would hide real flips.
+
+But an ignition announces itself, and is smooth from one step to the next. So while the energy makes new highs ever faster with silent sources, it is read eight times in each e-fold of that rate, down to every step. The limit is the same.
+Six ignitions with activation energies from 6 to 60 now end with 0, and a flip just before one is still seen. An energy that quadruples between two readings with no such warning is still taken for damage once: its readings are those of a flip.

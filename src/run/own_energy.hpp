@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "budget/cadence.hpp"
 #include "checkpoint/checkpointer.hpp"
 #include "exchange/exchanger.hpp"
 #include "record/state.hpp"
@@ -34,11 +35,15 @@ class OwnEnergy {
   void note_sources(std::int64_t steps_done, std::span<const double> amplitudes);
   /// Whether to read the energy after this step. One that exchanges data is read only for saves.
   [[nodiscard]] bool is_due(std::int64_t step) const;
+  /// Whether the energy rises ever faster by itself, so that readings are due more often.
+  [[nodiscard]] bool is_running_away() const { return gap_ < budget::Cadence::kLongestGap; }
   /// Holds a reading to those before. With no replay to clear the solver, only a large jump counts.
   [[nodiscard]] std::optional<Jump> hold(EnergyReading reading, JumpTest& test);
   void begin_pass() { highest_ = 0; }
 
  private:
+  void follow_rise(const EnergyReading& reading);
+
   const comm::Communicator* comm_;
   exchange::Exchanger* exchanger_;
   std::function<double()> share_;
@@ -46,6 +51,9 @@ class OwnEnergy {
   std::vector<double> loudest_;      ///< By source.
   std::int64_t last_loud_step_ = 0;  ///< The steps done before it. Never past, for a `step(n)`.
   double highest_ = 0;               ///< Of the readings.
+  EnergyReading last_;
+  double last_rise_ = 0;  ///< For each step up to that, if it was the highest yet.
+  std::int64_t gap_ = budget::Cadence::kLongestGap;
 };
 
 }  // namespace sbx::run

@@ -1,7 +1,8 @@
 """Prints each operator's error against float64, raw and at round-off, and how far it shrinks.
 
-Arguments: the parts along x and y, and a block's side. Errors are in units of 2^-24 times the
-input's rms times the rms gain, for the worst output.
+Arguments: the parts along x and y, a block's side, and optionally a kind of field. Errors are for
+the worst output, in units of 2^-24 times the input's rms times the rms gain, or times the output's
+rms if that is more.
 """
 
 import json
@@ -59,10 +60,13 @@ OPERATORS: dict[str, tuple[Any, list[list[Any]]]] = {
 
 
 def field(seed: int) -> Any:
-    """Waves of three points or more, whose size differs from input to input."""
-    white = np.fft.fftn(np.random.default_rng(seed).normal(size=GRID))
-    cut = (2 * np.pi / 3 / max(SPACING))**2
-    return (np.fft.ifftn(white * (K2 < cut)).real * 30.0**seed).astype(np.float32)
+    """By default, waves of three points or more. Their size differs from input to input."""
+    white = np.random.default_rng(seed).normal(size=GRID)
+    is_long = K2 < (2 * np.pi / 3 / max(SPACING))**2
+    kinds = {"long": np.fft.ifftn(np.fft.fftn(white) * is_long).real, "white": white,
+             "short": np.fft.ifftn(np.fft.fftn(white) * (K2 > 0.9 * K2.max())).real,
+             "checkered": 1e-3 * white + (-1.0)**np.indices(GRID).sum(0)}
+    return (kinds[[*sys.argv, "long"][4]] * 30.0**seed).astype(np.float32)
 
 
 def measure(plan: Any, symbols: list[list[Any]], compress: Any) -> tuple[float, float]:
@@ -76,10 +80,11 @@ def measure(plan: Any, symbols: list[list[Any]], compress: Any) -> tuple[float, 
         traffic = comm.bcast([run.statistics().bytes_raw, run.statistics().bytes_sent])
     errors = []
     for result, row in zip(results, symbols):
-        right = np.fft.ifftn(sum(s * x for s, x in zip(row, SPECTRA))).real[OWN]
-        unit = sum(np.mean(np.abs(s)**2) * np.mean(np.square(x, dtype=float))
-                   for s, x in zip(row, inputs))
-        errors.append(np.sqrt(comm.allreduce(np.mean((result - right)**2)) / comm.size / unit))
+        right = np.fft.ifftn(sum(s * x for s, x in zip(row, SPECTRA))).real
+        unit = max(sum(np.mean(np.abs(s)**2) * np.mean(np.square(x, dtype=float))
+                       for s, x in zip(row, inputs)), np.mean(right**2))
+        squares = comm.allreduce(np.mean((result - right[OWN])**2))
+        errors.append(np.sqrt(squares / comm.size / unit))
     return max(errors) * 2**24, traffic[1] / traffic[0]
 
 

@@ -38,6 +38,15 @@ def test_an_operator_stays_within_twice_the_round_off_of_an_fft(
         assert share_sent < 0.7, name  # Of two steps, of which the first is exact.
 
 
+def test_the_shortest_waves_stay_within_twice_what_an_fft_has_on_noise() -> None:
+    command: Command = [PYTHON, HERE / "round_off_operators.py", "2", "1", "32"]
+    found = {kind: json.loads(mpirun([*command, kind], (1, 1)).stdout)
+             for kind in ("white", "checkered", "short")}
+    for kind, operators in found.items():
+        for name, (_, _, lossy, _) in operators.items():
+            assert lossy < 2 * found["white"]["laplacian"][0], (kind, name)
+
+
 @pytest.mark.parametrize("way", ["fft", "edges"])
 def test_it_takes_no_test_step_and_says_that_it_has_no_bound(way: str, tmp_path: Path) -> None:
     raw = start(tmp_path / "raw", way=way, compress="off")
@@ -80,6 +89,16 @@ def test_a_flipped_bit_sends_the_run_back_before_it_is_saved(tmp_path: Path) -> 
     assert result["calls"] == 80 and result["error"] < 1e-3
 
 
+@pytest.mark.parametrize("activation, rate, flip_at", [(12, 4e-5, -1), (60, 5e-6, -1),
+                                                       (12, 4e-5, 450)])
+def test_an_ignition_is_no_flipped_bit_and_hides_none(activation: int, rate: float, flip_at: int,
+                                                      tmp_path: Path) -> None:
+    words = map(str, (activation, rate, flip_at))
+    result = mpirun([PYTHON, HERE / "ignition_client.py", tmp_path, *words], (1, 1),
+                    70 if flip_at > 0 else 0)
+    assert "the energy jumped" in result.stderr if flip_at > 0 else float(result.stdout) > 17
+
+
 def test_a_block_tolerance_beside_it_or_after_it_is_refused(tmp_path: Path) -> None:
     assert "must be 0 if compress is round_off" in start(tmp_path, code=64,
                                                          block_tolerance=1e-4)["log"]
@@ -88,6 +107,11 @@ def test_a_block_tolerance_beside_it_or_after_it_is_refused(tmp_path: Path) -> N
     assert "Give round_off again" in start(tmp_path, code=64, compress="always",
                                            block_tolerance=1e-4, **named)["log"]
     assert start(tmp_path, **named)["calls"] < 40
+
+
+def test_a_store_of_another_level_names_that_as_the_cause(tmp_path: Path) -> None:
+    start(tmp_path, code=75, stop_at=22, compress="off")
+    assert "begun at another level of compress" in start(tmp_path, code=64)["log"]
 
 
 @pytest.mark.parametrize("before, after", [

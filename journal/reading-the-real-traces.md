@@ -77,14 +77,36 @@ Each array's largest value now grows by the power that the array has shown since
 I did not go by a receiver's own growth. Before the noise arrives that is as steep as can be, so no audit with a far receiver would end early.
 What remains is such a chain at a few light nodes, inside an array whose other nodes are louder at first.
 
+## Round-off where no run has any
+
+The elastic example with a C-PML took 3,631 test steps for 1,200 real ones: 1,200 for the audit, 144 for a coda, 1,692 for the twin, and about 600 for the checks and looks.
+We had planned one run of noise for the twin and the audit, since the audit could not end early. But the audit heard 18 times the true error at its worst receiver, so I looked for that first.
+
+It added white round-off to every array. In a C-PML's memory, which is next to 0 where it fades most slowly, that is a lasting force. So is a stress in the vacuum. And the size of an array with no energy is arbitrary.
+
+| Round-off, in 400 steps on 64 x 48 x 48 nodes | The audit's steps |
+| --- | --- |
+| White everywhere | 800 |
+| None in pinned values | 800 |
+| As much in each memory as before, in proportion to its values | 400 |
+| The same share of each memory's values as of the others | 312 |
+| **That, and none in a pinned value that is 0** | **128** |
+| None at all, for comparison | 64 |
+
+A value that is 0, and that no step reaches, has the same bits in both runs. A memory rounds by its own size. So nothing that a run could have is left out, and this is how the twin has always made its round-off.
+An array with no energy that the steps fill gets at least what it got before, unless its unit had made that far too much.
+
+The checks' listener also kicked the mean and the shortest wave, for 12 to 24 steps of each first start. Only a run that had moved to other boxes used that, beside the run of the noise, which shows both modes on any boxes. It is deleted.
+
 ## Not built: one run of noise for the twin and the audit
 
-The elastic example with a C-PML takes 3,631 test steps for 1,200 real ones: 1,200 for the audit, 144 for a coda, 1,692 for the twin, and about 600 for the checks and looks. That has not changed.
-Its audit cannot end early. Its traces bear only 18 times what was heard, with the margin on drift. One run for both would give 2.0 test steps for each real one.
+With that audit and [a short twin](searching-the-twin.md), one run for both would save a quarter of the run's steps, and only in a lone run: a later shot takes no twin.
 
 | Option | Why not |
 | --- | --- |
 | The receivers listen to the twin's kick | One kick gives a mode one Gaussian number. That needs a margin of about 10^5 |
 | They listen to the twin, and count only its steady noise of 2% | That is sound, since the kick only adds. But it needs 60 times the audit's room |
+| They listen only after the kick has faded, since steady noise only grows | Sound too, and the twin stays as it is. The verdict would have to come first, and keep the audit's sums through a restart |
+| The audit's last state goes on as the twin | Sound with wide room. It saves the same, and has to hand a test state from one stored item to another |
 | The twin gets the audit's full drive as well | That raises the floor under which the twin sees no rebound. It cannot be subtracted, since test noise is as loud as shaped noise, and so has more energy than is booked |
 | The twin's level is read as the slope of the audit's energy | The most promising. The slope has the kick's mean, and a growing mode has the same odds in it. But its scatter is `5.6 sqrt(energy / modes)`, so it needs a million modes. I had no time for a hostile search at that size, and so left it out |

@@ -94,5 +94,12 @@ With `sea=6` on 48 x 40 x 48, 30 kills in the first 130 of 640 steps left the tr
 - With no `SBX_STORE`, the example's inversion frees a trial's stores by removing its folder. No call frees a finished run in `SBX_STORE` while its job goes on.
 - A slow relaxation whose error shows as a steady rise makes all the fields lossless, though its cost has allowed for that.
 - `compress = round_off` takes no test steps, so it rounds none of these fields.
-- A receiver may read an error that has almost no energy and never leaves, as in one part of a split pressure or on a weak spring. The audit then fails, and one restart costs a second pass: 2,148 steps for 835 with lossless saves. The answer is right (`rounded_field_fails_the_audit`).
-  A few more bits would not do, since the second passes were aimed 1,000 times lower or more. To keep all fields lossless wherever the followed error stands still at a receiver was not built: a velocity in a sea does that too, and two receivers are too few to tell it reliably. A save should go by the traces' own sizes.
+- A receiver on a weak spring may still cost a resume a second pass, if its drift has not shown after 32 steps.
+
+## An error that drifts under a receiver
+
+A receiver read one part of a split pressure, and one restart cost a second pass: 2,148 steps for 835 with lossless saves. We had taken that error to stand still, as a velocity in a sea does, and so to be hard to tell apart.
+The audit's readings showed otherwise: its squares grew as the age to the power 2.75, to half of the limit with no margin at all. A flow with no divergence raises one part and lowers the other for ever.
+
+So the listener now tells a drift from the 32 steps that it hears anyway. If the square of the late samples' mean is over twice the early samples' squares, summed over the receivers, the measured fields stay lossless.
+A drift gives 4 there, what stands still 1, and waves about 0. It takes no step. A few more bits would not have done, since the second passes were aimed 1,000 times lower.

@@ -108,7 +108,9 @@ std::optional<double> NoiseChecks::charge_rise(bool stores, Recorder* recorder) 
 
   const auto load = [&] { load_errors(checkpoint); };
   Course course = follow(load, has_pins ? kMostMeasuredGrowth : kMostGrowth, recorder);
-  if (has_pins && !(noise_rise(course) <= kMostMeasuredGrowth)) {
+  // An error with no energy may drift under a receiver, as in one part of a split pressure.
+  if (has_pins && (!(noise_rise(course) <= kMostMeasuredGrowth) ||
+                   (recorder != nullptr && recorder->listener().hears_drift()))) {
     checkpoint.reset();
     std::ranges::fill(rounding_costs, 0);
     findings_->item_unit = followed_.save_scale = 0;
@@ -303,40 +305,9 @@ auto NoiseChecks::follow(const std::function<void()>& load, double most, Recorde
 }
 
 ErrorProbe NoiseChecks::error_probe() {
-  const auto for_each_part = [this](const std::function<void(const ErrorProbe::Part&)>& work) {
-    State& state = trial_->state();
-    state.for_each([&](auto values, std::size_t array) {
-      if (findings_->outputs[array] == 0) work({values, state[array].grid, state[array].box});
-    });
-  };
-  return {.for_each_part = for_each_part,
+  return {.state = &trial_->state(),
+          .outputs = findings_->outputs,
           .last_step = trial_->subject().last_step,
-          .has_dear_steps = trial_->has_dear_exact_route(),
-          .step =
-              [this](std::optional<std::int64_t> steps_done, bool rough) {
-                const auto n = steps_done.value_or(identity_->typical_step);
-                // The prices put the noise where it does least harm, which a rough step cannot.
-                Allotment allotment(trial_->exchanger(), findings_->costs);
-                const double left = followed_.energy * std::clamp(followed_.last, 0.0, 1.0);
-                if (rough && left > 0) {
-                  allotment.allow(findings_->amplitude * std::sqrt(kTravelNoise * left),
-                                  Allotment::Shaped::no);
-                }
-                trial_->step(n);
-                allotment.take_charge();
-                trial_->exchanger().make_exact();
-              },
-          .white_energy =
-              [this](std::span<const double> rms) {
-                double energy = 0;
-                for (std::size_t array = 0, place = 0; array < identity_->sizes.size(); ++array) {
-                  if (trial_->state()[array].constant || findings_->outputs[array] != 0) continue;
-                  // A probe is uniform within its size.
-                  energy += 3 * findings_->shares[array] *
-                            std::pow(rms[place++] / identity_->sizes[array], 2);
-                }
-                return energy;
-              },
           .kick =
               [this] {
                 kick(Allotment::Shaped::yes);

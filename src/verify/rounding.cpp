@@ -232,6 +232,34 @@ void MeasuredRounding::find_ties(std::size_t leader, std::span<const double> lar
   for (const std::size_t array : group) find(array)->ties = {state[leader].item, fields, places};
 }
 
+// White noise in a vacuum's stress or a C-PML's memory would be a lasting force that no run has. So
+// a pinned 0 gets none, and each value of an array with no energy gets the share that others do.
+void MeasuredRounding::add_round_off(double amplitude, std::uint64_t seed) const {
+  State& state = trial_->state();
+  const auto& shares = findings_->shares;
+  const bool has_memory = std::ranges::count(shares, 0) > 0;
+  double squares = 0;
+  double count = 0;
+  state.for_each([&](auto values, std::size_t array) {
+    if (!has_memory || shares[array] == 0) return;
+    const double unit = 1 / (amplitude * identity_->sizes[array]);
+    for (const double value : values) squares += (unit * value) * (unit * value);
+    count += static_cast<double>(values.size());
+  });
+  const double share = squares > 0 ? std::sqrt(count / squares) : 0;
+  state.for_each([&]<class T>(std::span<T> values, std::size_t array) {
+    const auto* own = find(array);
+    const codec::Pins* pins = own != nullptr && own->pins ? &*own->pins : nullptr;
+    const double size = amplitude * identity_->sizes[array];
+    const bool is_memory = shares[array] == 0;
+    for_each_node(values, state[array], (seed << 32) + array, [=](T& value, auto bits, auto) {
+      if (value == 0 && pins != nullptr && pins->has(&value - values.data())) return;
+      const double unit = 0x1p-63 * (is_memory ? share * value : size);
+      value = static_cast<T>(value + unit * static_cast<double>(static_cast<std::int64_t>(bits)));
+    });
+  });
+}
+
 void MeasuredRounding::tie_state() const {
   State& state = trial_->state();
   state.for_each([&](auto leaders, std::size_t leader) {

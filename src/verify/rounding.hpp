@@ -33,6 +33,8 @@ class MeasuredRounding {
   void apply(std::span<const double> costs);
   /// Leaves noise in the state that has only what steps can make, such as no shear in water.
   void load_reachable_state();
+  /// Adds a probe to the state, as far as rounding could.
+  void add_round_off(double amplitude, std::uint64_t seed) const;
   /// Gives a probe the ties that real states have.
   void tie_state() const;
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from bench.accuracy import Array
-from tests.support.mpirun import BUILD, PYTHON, ROOT, mpirun, needs_open_mpi
+from tests.support.mpirun import BUILD, PYTHON, ROOT, Command, mpirun, needs_open_mpi
 
 pytestmark = needs_open_mpi
 BAD_INPUT = 64
@@ -108,3 +108,9 @@ def test_a_drift_that_the_first_draw_of_the_audit_all_but_misses(seed: int) -> N
 
 def test_noise_that_grows_faster_than_a_drift() -> None:
     assert float(mpirun([PYTHON, ROOT / "tests/accuracy/resonators_client.py"], (1, 1)).stdout) < 1
+
+
+def test_no_save_leaves_an_error_that_drifts_under_a_receiver(tmp_path: Path) -> None:
+    command: Command = [PYTHON, ROOT / "tests/accuracy/split_client.py", tmp_path / "out"]
+    mpirun(command, (1,), 75)
+    assert int(mpirun(command, (1,)).stdout) == 0

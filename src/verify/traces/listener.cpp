@@ -1,9 +1,7 @@
 #include "verify/traces/listener.hpp"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
-#include <numbers>
 #include <numeric>
 #include <span>
 #include <utility>
@@ -18,33 +16,14 @@ namespace {
 constexpr int kShifts = 16;
 constexpr int kFewKicks = 4;
 constexpr int kManyKicks = 16;
-constexpr int kDriftSteps = 6;
-constexpr double kForEver = 1e18;
 
 using base::square;
 
-/// Calls `work(values, part, place)` for each protected array.
-template <class Work>
-void for_each_array(const ErrorProbe& probe, const Work& work) {
-  std::size_t place = 0;
-  probe.for_each_part([&](const ErrorProbe::Part& part) {
-    std::visit([&](auto values) { work(values, part, place); }, part.values);
-    ++place;
+/// Calls `work(values, array)` for each protected array that is no mere output.
+void for_each_array(const ErrorProbe& probe, const auto& work) {
+  probe.state->for_each([&](auto values, std::size_t array) {
+    if (probe.outputs[array] == 0) work(values, array);
   });
-}
-
-/// Calls `work(value, factor)` on each value, where the factor changes by `sign` from node to node.
-template <class T, class Work>
-void for_each_node(std::span<T> values, const Box& box, int sign, const Work& work) {
-  const auto length = box.extent[2];
-  const auto corner = box.origin[0] + box.origin[1] + box.origin[2];
-  for (std::int64_t row = 0; row * length < std::ssize(values); ++row) {
-    double factor = (corner + row / box.extent[1] + row % box.extent[1]) % 2 == 0 ? 1 : sign;
-    for (T& value : values.subspan(row * length, length)) {
-      work(value, factor);
-      factor *= sign;
-    }
-  }
 }
 
 double sum_of_squares(const auto& values, double scale) {
@@ -52,68 +31,47 @@ double sum_of_squares(const auto& values, double scale) {
                                [=](double value) { return square(value * scale); });
 }
 
-/// A solver that takes the drift out of its mean does so every so many steps, so the mean is also
-/// taken through the steps on either side of two round numbers.
-std::optional<std::int64_t> round_step(int turn, std::int64_t last_step) {
-  constexpr std::array<std::int64_t, 2> kRound{kRoundestStep, 100};
-  if (turn < 2 || turn > 5) return {};
-  std::int64_t round = kRound[turn / 2 - 1];
-  if (round >= last_step) return {};
-  while (2 * round < last_step) round *= turn < 4 || 10 * round >= last_step ? 2 : 10;
-  return round - 1 + turn % 2;
-}
-
 }  // namespace
 
 void Listener::hear(const ErrorProbe& probe, std::int64_t age, double error_energy) {
   if (age == 1) heard_.clear();
   if (!(error_energy > 0)) return;
-  Heard& heard = heard_.emplace_back(Heard{sample(), {}, 1 / std::sqrt(error_energy)});
+  Heard& heard = heard_.emplace_back(
+      Heard{sample(), Numbers(probe.state->size()), 1 / std::sqrt(error_energy)});
   for (double& value : heard.samples) value *= heard.scale;
-  for_each_array(probe, [&](auto values, const auto& /*part*/, auto /*place*/) {
-    heard.squares.push_back(sum_of_squares(values, heard.scale));
+  for_each_array(probe, [&](auto values, auto array) {
+    heard.squares[array] = sum_of_squares(values, heard.scale);
   });
+}
+
+// A steady drift has four times the squares at twice the age. What stands still has the same.
+bool Listener::hears_drift() const {
+  const auto late = std::span(heard_).subspan(heard_.size() / 2);
+  const auto early = std::span(heard_).first(heard_.size() / 2).subspan(heard_.size() / 4);
+  double excess = 0;
+  for (std::size_t i = 0; i < traces_->receivers.size(); ++i) {
+    double mean = 0;
+    for (const Heard& heard : late) mean += heard.samples[i] / static_cast<double>(late.size());
+    excess += square(mean);
+    for (const Heard& heard : early)
+      excess -= 2 * square(heard.samples[i]) / static_cast<double>(early.size());
+  }
+  return summed({excess})[0] > 0;
 }
 
 std::optional<TraceNoise> Listener::study(const ErrorProbe& probe) {
   if (heard_.empty()) return {};
   TraceNoise noise{.age_steps = 0.75 * static_cast<double>(heard_.size()),
-                   .radians_a_step = radians_a_step(),
-                   .last_step = static_cast<double>(probe.last_step)};
+                   .radians_a_step = radians_a_step()};
+  noise.mean = noise.shortest_wave = {Numbers(receivers_)};
   measure_levels(probe, noise);
   const auto read = arrays_read(probe);
   if (!read) return {};
   noise.growth = growth(*read);
-
-  auto rms = summed(heard_.back().squares);
-  for_each_array(probe, [&](auto /*values*/, const auto& part, auto place) {
-    rms[place] = std::sqrt(rms[place] / static_cast<double>(volume(part.grid)));
-    rms[place] /= heard_.back().scale;
-  });
-  const double white = probe.white_energy(rms);
-  // The error of rough steps is a brake. So if a mode moves on, but not for the whole run, only
-  // exact ones can say for how long.
-  const auto drift_of = [&](Kick kind, bool tries_rough_steps) {
-    if (tries_rough_steps) {
-      Drift found = drift(probe, rms, *read, white, kind, true);
-      if (found.steps >= noise.last_step) found.steps = kForEver;
-      if (found.steps <= 0.5 || found.steps == kForEver) return found;
-    }
-    return drift(probe, rms, *read, white, kind, false);
-  };
-  // A constant compresses exactly, unless a transform of an odd length leaves round-off in it.
-  noise.mean = drift_of(Kick::mean, probe.has_dear_steps);
-  noise.shortest_wave = drift_of(Kick::shortest_wave, true);
   noise.fresh = fresh_noise(probe, noise.level);
   const auto total = [](const Numbers& list) { return std::reduce(list.begin(), list.end()); };
-  const double all = total(noise.level) + total(noise.fresh) + total(noise.mean.squared_rate) +
-                     total(noise.shortest_wave.squared_rate) + noise.growth + noise.radians_a_step;
+  const double all = total(noise.level) + total(noise.fresh) + noise.growth + noise.radians_a_step;
   return std::isfinite(all) ? std::optional(noise) : std::nullopt;
-}
-
-TraceNoise Listener::hear_fresh_noise(const ErrorProbe& probe, TraceNoise noise) const {
-  noise.fresh = fresh_noise(probe, noise.level);
-  return noise;
 }
 
 Listener::Numbers Listener::sample() const {
@@ -145,7 +103,7 @@ void Listener::measure_levels(const ErrorProbe& probe, TraceNoise& noise) const 
   Numbers around(here.size());
   std::vector<Numbers> draws;
   for (int shift = 0; shift < kShifts; ++shift) {
-    for_each_array(probe, [](auto values, const auto& /*part*/, auto /*place*/) {
+    for_each_array(probe, [](auto values, auto /*array*/) {
       constexpr double kNeverRepeats = 0.381966;
       const auto by = static_cast<std::int64_t>(kNeverRepeats * static_cast<double>(values.size()));
       std::rotate(values.begin(), values.begin() + by, values.end());
@@ -228,7 +186,7 @@ double Listener::radians_a_step() const {
 // Doubling and negating are exact, so linear samples follow them but for the last bits of a sum.
 std::optional<std::vector<bool>> Listener::arrays_read(const ErrorProbe& probe) const {
   const auto first = sample();
-  for_each_array(probe, [](auto values, const auto& /*part*/, auto /*place*/) {
+  for_each_array(probe, [](auto values, auto /*array*/) {
     for (auto& value : values) value *= -2;
   });
   auto before = sample();
@@ -237,7 +195,7 @@ std::optional<std::vector<bool>> Listener::arrays_read(const ErrorProbe& probe) 
   });
   Numbers found;
   for (std::size_t array = 0; array < heard_.back().squares.size(); ++array) {
-    for_each_array(probe, [&](auto values, const auto& /*part*/, auto place) {
+    for_each_array(probe, [&](auto values, auto place) {
       if (place == array) std::ranges::fill(values, 0);
     });
     found.push_back(std::exchange(before, sample()) == before ? 0 : 1);
@@ -267,47 +225,6 @@ double Listener::growth(const std::vector<bool>& read) const {
       most = std::max(most, std::log2(late[place] / early[place]));
   }
   return std::min(most, 2.0);
-}
-
-// One mode among millions hides in the noise for thousands of steps, so it is kicked by itself.
-Drift Listener::drift(const ErrorProbe& probe, const Numbers& rms, const std::vector<bool>& read,
-                      double white_energy, Kick kind, bool rough) const {
-  const int sign = kind == Kick::mean ? 1 : -1;
-  // Each array gets a kick of another size, or two time levels would cancel.
-  double kick = 1;
-  double nodes = 1;
-  for_each_array(probe, [&]<class T>(std::span<T> values, const auto& part, auto place) {
-    for_each_node(values, part.box, sign, [&](T& value, double factor) {
-      value = static_cast<T>(factor * kick * rms[place]);
-    });
-    kick += std::numbers::sqrt2;
-    if (read[place]) nodes = std::max(nodes, static_cast<double>(volume(part.grid)));
-  });
-  const auto first = sample();
-  Numbers heights(kDriftSteps + 1);
-  for (int step = 0; step <= kDriftSteps; ++step) {
-    const auto which = kind == Kick::mean ? round_step(step, probe.last_step) : std::nullopt;
-    if (step > 0) probe.step(which, rough);
-    for_each_array(probe, [&](auto values, const auto& part, auto place) {
-      if (!read[place] || rms[place] == 0) return;
-      double sum = 0;
-      for_each_node(values, part.box, sign, [&](double value, double by) { sum += value * by; });
-      heights[step] += std::pow(sign, step) * sum / rms[place];
-    });
-  }
-  heights = summed(heights);
-  double braking = 0;
-  for (int step = 1; step < kDriftSteps; ++step) {
-    braking =
-        std::max(braking, std::abs(heights[step + 1] - 2 * heights[step] + heights[step - 1]));
-  }
-  const double speed = std::abs(heights.back() - heights.front()) / kDriftSteps;
-
-  auto rates = sample();
-  for (std::size_t i = 0; i < rates.size(); ++i) {
-    rates[i] = square((rates[i] - first[i]) / kDriftSteps / std::sqrt(white_energy)) / nodes;
-  }
-  return {by_receiver(rates), speed > 0 ? std::min(speed / braking, kForEver) : 0};
 }
 
 }  // namespace sbx::run

@@ -4,7 +4,6 @@
 #include <cmath>
 #include <numbers>
 #include <numeric>
-#include <tuple>
 
 #include "base/assert.hpp"
 #include "base/bytes.hpp"
@@ -65,9 +64,6 @@ void TraceNoise::cover(const TraceNoise& earlier) {
   both.level = std::move(level);
   both.fresh = std::move(fresh);
   if (earlier.fresh.empty()) both.independent_receivers = independent_receivers;
-  // A start of a few steps has not seen all that the solver does to its mean.
-  if (last_step > earlier.last_step)
-    std::tie(both.mean, both.last_step) = std::tie(mean, last_step);
   *this = std::move(both);
 }
 

@@ -10,7 +10,8 @@
 namespace sbx::run {
 
 /// A mode that a kick sets moving and nothing pulls back, so that traces hear more of it at every
-/// step while the energy does not.
+/// step while the energy does not. The audit's run of the noise shows that, so only releases up to
+/// 0.6 have measured it.
 struct Drift {
   /// By receiver: the square of what a step adds to it, after a white kick of unit energy.
   std::vector<double> squared_rate{};
@@ -35,7 +36,7 @@ struct TraceNoise {
   double radians_a_step = 0;  ///< How fast the samples of that noise change.
   Drift mean{};               ///< Exchanges keep their sums, so only round-off kicks this.
   Drift shortest_wave{};      ///< It has no energy at the limit of stability.
-  double last_step = 0;       ///< Of the start that measured all this.
+  double last_step = 0;       ///< Of the start that measured those two.
 
   /// Makes it hold for the steps of an `earlier` start too, which may have had other ranks.
   void cover(const TraceNoise& earlier);

@@ -41,6 +41,14 @@ def test_no_bias_shows_in_a_nearly_uniform_medium(tmp_path: Path) -> None:
     assert summary(out)["bytes_sent"] < summary(out)["bytes_raw"] * 0.6
 
 
+def test_a_long_balance_on_a_small_grid_takes_few_steps(tmp_path: Path) -> None:
+    """At this tolerance, round-off weighs on it as on 50,000 steps at the default."""
+    keys = {**FFT, "tolerance": 4e-4, "steps": 4000, "receivers_m": [],
+            "snapshot_every_steps": 4000}
+    found = summary(solve(Case(keys=keys).write(tmp_path), tmp_path / "lossy", [1] * 4))
+    assert found["verdict"] == "balanced" and found["verdict_steps"] < 1500
+
+
 @pytest.mark.parametrize("keys", [{"compress": "lossless"}, {"block_bound": 0},
                                   {"time_budget_s": 0}])
 def test_exact_exchanges_give_the_bits_of_raw(tmp_path: Path, keys: Keys) -> None:

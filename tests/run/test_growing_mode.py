@@ -1,7 +1,10 @@
-"""An unstable solver that a search found, whose twin seems calm for a quarter of a run."""
+"""Unstable solvers that searches found, whose verdict all but passes."""
 from pathlib import Path
 
+import pytest
+
 from tests.checkpoint.folders import start
+from tests.support.mpirun import PYTHON, ROOT, mpirun
 
 # One standing wave of a damped sheet grows. The field has none of it.
 PROGRAM = """
@@ -37,3 +40,9 @@ PROGRAM = """
 
 def test_a_twin_on_a_small_grid_goes_on_until_it_shows_the_mode(tmp_path: Path) -> None:
     assert "errors gain energy" in start(PROGRAM, tmp_path).stdout
+
+
+@pytest.mark.parametrize("seed", [pytest.param(731, id="one mode feeds another"),
+                                  pytest.param(1008, id="a wave gains nothing at its turn")])
+def test_a_mode_that_a_search_got_past_the_verdict(seed: int) -> None:
+    mpirun([PYTHON, ROOT / "tests/accuracy/twin_search.py", str(seed), "1"], (1, 1))

@@ -7,7 +7,7 @@ namespace {
 
 using Serial = base::Serial<base::Integers::fixed>;
 
-constexpr std::uint8_t kFormatVersion = 2;
+constexpr std::uint8_t kFormatVersion = 3;
 
 }  // namespace
 
@@ -17,7 +17,8 @@ std::vector<std::byte> StoredVerdict::write() const {
   base::ByteWriter out(bytes);
   out.put(kFormatVersion);
   Serial::write(out, *this);
-  out.put(static_cast<std::uint8_t>(progress.is_after_twin));
+  out.put(static_cast<std::uint8_t>(progress.turn));
+  out.put(progress.lowest_mean);
   return bytes;
 }
 
@@ -27,11 +28,13 @@ StoredVerdict StoredVerdict::read(std::span<const std::byte> bytes) {
   if (version < 1 || version > kFormatVersion) in.fail("a newer sbx wrote it");
   StoredVerdict stored;
   Serial::read(in, stored);
-  stored.progress.is_after_twin = version > 1 && in.get<std::uint8_t>() != 0;
+  TierProgress& progress = stored.progress;
+  if (version > 1) progress.turn = TierProgress::Turn{in.get<std::uint8_t>()};
+  if (version > 2) progress.lowest_mean = in.get<double>();
   in.expect_end();
-  const TierProgress& progress = stored.progress;
   if (stored.tier > Verdict::Tier::twin || progress.trying > Verdict::Tier::twin ||
-      progress.trying < Verdict::Tier::faded || progress.age < 0) {
+      progress.trying < Verdict::Tier::faded || progress.age < 0 ||
+      progress.turn > TierProgress::Turn::third_twin) {
     in.fail("no such tier");
   }
   return stored;

@@ -1,6 +1,7 @@
 // What a checkpoint holds of the verdict. The format is in docs/formats/verdict.md.
 #pragma once
 
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -25,7 +26,10 @@ struct TierProgress {
   double second_after = 0;
   double lowest = 1;  ///< Of those energies, or of the coda's over the level that counts as calm.
   std::int64_t calm_steps = 0;
-  bool is_after_twin = false;  ///< That has failed, so the coda may be long. It is stored last.
+  /// The rest is stored last. A long coda comes after twins that have failed.
+  enum class Turn : std::uint8_t { usual, long_coda, short_twin, second_twin, third_twin };
+  Turn turn = Turn::usual;
+  double lowest_mean = HUGE_VAL;  ///< Of the twin's energies, up to any age from 3 eighths on.
 
   /// After `faded` or a coda. `during` is then the kick's first energy, and `first_after` its
   /// highest rebound.

@@ -16,6 +16,7 @@ namespace sbx::run {
 namespace {
 
 using Tier = Verdict::Tier;
+using Turn = TierProgress::Turn;
 
 /// The share by which a probe's energy may drift over the run. Growth that this lets through needs
 /// e^9 to matter, and then the real state's balance shows it.
@@ -24,8 +25,9 @@ constexpr double kProbeDrift = 1e-3;
 constexpr double kLeastFolds = 8;
 constexpr int kRescaledSamples = 4;
 constexpr int kTrustedSamples = 16;
-/// A balance that would need more samples takes longer ones.
-constexpr int kManySamples = 128;
+/// A standing wave may gain only as it moves. Around its turn, the mean gain goes as the square of
+/// the steps. So does the limit on the real state's, up to so many.
+constexpr std::int64_t kStepsOfASwing = 32;
 /// The twin travels compressed, which adds this share to its energy in all.
 constexpr double kTwinNoise = 0.02;
 /// In its last eighth of the run's steps, its rise may quicken by this share of its first energy.
@@ -46,6 +48,10 @@ constexpr double kForLaterRuns = 1.5;
 /// error in them comes in bursts. So it counts `kFewModesLuck` times.
 constexpr double kWobble = 2;
 constexpr double kFewModesLuck = 64;
+
+/// A twin goes past the run's steps in case a growing mode had a small share of it. If every error
+/// could be so many times larger, a mode that matters has as good odds to show without those steps.
+constexpr double kWideRoom = 64;
 
 /// The share of the last limit that holds for the whole run. Before a surge the limit was lower. An
 /// error that had grown past it since the surges before would have gone on at that rate.
@@ -78,18 +84,20 @@ class Tiers {
       : trial_(&trial),
         run_(run),
         progress_(&progress),
+        precedent_(run.precedent != nullptr ? run.precedent : &unshared_),
         pause_(std::move(pause)),
         limit_(run.limit * share_before_surges(run)),
         amplitude_(run.findings->amplitude),
         probe_energy_(std::reduce(run.findings->shares.begin(), run.findings->shares.end())),
         period_(run.findings->period),
         gap_(period_ *
-             std::max<std::int64_t>(std::min<std::int64_t>(run.steps / 64, 32) / period_, 1)) {}
+             std::max<std::int64_t>(std::min<std::int64_t>(run.steps / 64, 32) / period_, 1)),
+        eighth_((run.steps + 8 * gap_ - 1) / (8 * gap_)) {}
 
   Outcome faded();
   Outcome balanced();
   Outcome coda();
-  Outcome twin();
+  Outcome twins();
   /// What `faded` and `coda` need as well.
   Outcome no_hump();
 
@@ -97,6 +105,7 @@ class Tiers {
   void step();
   /// Steps on to the next reading of a coda or a twin. Returns false if it has paused on the way.
   bool reach_reading();
+  Outcome twin();
   void load_loud_real_state() const;
   /// The findings, with this start's costs.
   [[nodiscard]] Findings priced() const;
@@ -107,12 +116,19 @@ class Tiers {
   [[nodiscard]] double most_for_twin() const {
     return 1 + budget::kSlackShare + run_.room / 2 * limit_ / run_.limit;
   }
+  [[nodiscard]] bool has_wide_room() const {
+    const double booked = 1 - budget::kSlackShare - run_.room;
+    return kWideRoom * std::max(booked, round_off_share()) * run_.limit <= limit_ &&
+           run_.steps >= 8 * gap_;
+  }
   /// Whether an earlier run's twin or kick serves this one.
   [[nodiscard]] bool held_before(TwinResult Precedent::*test) const;
   /// Whether the energy of an error changes only by the reported losses.
   bool errors_balance();
-  /// Whether the twin has no rise that matters in its last three eighths, of so many readings each.
-  bool is_twin_calm(std::int64_t eighth);
+  /// Whether the twin has no rise that matters in its last three eighths.
+  bool is_twin_calm();
+  /// Whether those lie above its earlier energies.
+  [[nodiscard]] bool has_risen() const;
   /// Of the kinds that the run has had.
   void load_errors(double round_off_share);
   /// Of the loud real state, in the real one's scale.
@@ -120,24 +136,23 @@ class Tiers {
   /// Energies are those of the state over the amplitude.
   Energy exact_steps(std::int64_t count);
   /// Whether the energy of what `load` gives changes, but for the reported losses, by at most
-  /// `most` in a step. `least_samples` must agree on that.
-  bool balances(const std::function<void()>& load, double most, int least_samples);
-  /// That test on what the arrays hold, in rounds of about `most_steps` at most.
-  bool balances_within(std::int64_t most_steps, double most, int least_samples);
-  /// One round, with samples of so many `steps`. If longer ones would do better, it raises `steps`
-  /// and has no answer.
-  std::optional<bool> balances_over(std::int64_t& steps, double most, int least_samples,
-                                    double most_samples);
+  /// `most` in a step.
+  bool balances(const std::function<void()>& load, double most, bool is_real);
+  /// That test on what the arrays hold.
+  bool balances_within(std::int64_t most_steps, double most, bool is_real);
 
   Trial* trial_;
   LossyRun run_;
   TierProgress* progress_;
+  Precedent unshared_;
+  Precedent* precedent_;
   std::function<bool()> pause_;
   double limit_;  ///< For the real state.
   double amplitude_;
   double probe_energy_;
   std::int64_t period_;
   std::int64_t gap_;            ///< The steps between two readings of a coda or a twin.
+  std::int64_t eighth_;         ///< Of the run's steps, in such readings.
   bool is_unbalanced_ = false;  ///< `errors_balance` has said so.
 };
 
@@ -173,16 +188,16 @@ void Tiers::load_errors(double round_off_share) {
   trial_->outlast_disk([&] {
     checks.load_round_off(round_off_share);
     const StateCopy round_off = trial_->copy_state();
-    checks.load_priced_errors(run_.restored_lossily);
+    checks.load_priced_errors(run_.restored_lossily, 1 + static_cast<int>(progress_->turn));
     round_off.add_to_state(1);
   });
 }
 
 bool Tiers::held_before(TwinResult Precedent::*test) const {
-  const TwinResult* twin = run_.precedent != nullptr ? &(run_.precedent->*test) : nullptr;
-  return twin != nullptr && twin->holds && round_off_share() <= twin->round_off_share &&
-         (twin->restored_lossily || !run_.restored_lossily) &&
-         twin->highest_mean <= most_for_twin();
+  const TwinResult& twin = precedent_->*test;
+  return twin.holds && (!twin.is_short || has_wide_room()) &&
+         round_off_share(twin.is_short ? kWideRoom : 1) <= twin.round_off_share &&
+         (twin.restored_lossily || !run_.restored_lossily) && twin.highest_mean <= most_for_twin();
 }
 
 Outcome Tiers::faded() {
@@ -212,80 +227,75 @@ Energy Tiers::exact_steps(std::int64_t count) {
 }
 
 // An error moves by the real steps' route as much as by the exact one, since the ledger has booked
-// their difference. So either balance serves, and the first sends half as much.
-bool Tiers::balances(const std::function<void()>& load, double most, int least_samples) {
+// their difference. So either balance serves, and the first sends far less. In test steps its
+// constants always round alike, so it may have a bias.
+bool Tiers::balances(const std::function<void()>& load, double most, bool is_real) {
   bool holds = false;
-  if (run_.findings->conserves || run_.findings->has_net_input) {
-    trial_->exchanger().by_lossy_routes([&] {
-      load();
-      // In test steps that route's constants always round alike, which no more samples average out.
-      holds = balances_within(run_.steps / 8, most, least_samples);
-    });
-  }
-  if (!holds) load();
-  return holds || balances_within(run_.steps / 4, most, least_samples);
+  const auto test = [&](std::int64_t most_steps) {
+    load();
+    holds = balances_within(most_steps, most, is_real);
+  };
+  if (run_.findings->conserves || run_.findings->has_net_input)
+    trial_->exchanger().by_lossy_routes([&] { test(run_.steps * 3 / 8); });
+  if (!holds) test(run_.steps / 4);
+  return holds;
 }
 
-// Most of the scatter is in reading the energy, and a sample of many steps has no more of that.
-bool Tiers::balances_within(std::int64_t most_steps, double most, int least_samples) {
-  for (std::int64_t steps = period_;;) {
-    const auto most_samples =
-        static_cast<double>(std::max<std::int64_t>(most_steps / steps, kRescaledSamples));
-    if (const auto answer = balances_over(steps, most, least_samples, most_samples)) return *answer;
-    least_samples = kTrustedSamples / 2;
-  }
-}
-
-// Round-off scatters the residuals, so their mean counts only with its own uncertainty.
-std::optional<bool> Tiers::balances_over(std::int64_t& steps, double most, int least_samples,
-                                         double most_samples) {
-  const double limit = most * static_cast<double>(steps);
-  const bool may_lengthen = most_samples >= 2 * kTrustedSamples;
+// Round-off scatters the residuals, so their sum counts only with its own uncertainty. Much of that
+// is in reading the energy, and a sample of many steps has no more of it. So samples merge in
+// pairs.
+bool Tiers::balances_within(std::int64_t most_steps, double most, bool is_real) {
+  most_steps = std::max(most_steps, kRescaledSamples * period_);
   const auto nodes = static_cast<double>(volume(trial_->state()[0].grid));
   double before =
       trial_->subject().solver->report ? exact_steps(period_).energy : trial_->energy(amplitude_);
-  const double least_scatter =
-      trial_->subject().precision * before * std::sqrt(static_cast<double>(steps) / nodes);
+  const double least_scatter = trial_->subject().precision * before / std::sqrt(nodes);
   // Two readings in float may be equal though the energy has changed by this much.
   const double share = trial_->last_share();
   const bool is_float = share != 0 && share == static_cast<float>(share);
   const double unseen =
       trial_->subject().comm->all_reduce(is_float ? FLT_EPSILON * before : 0, MPI_MAX);
   double size = 1;
-  double sum = 0;
-  double squares = 0;
-  for (int samples = 1;; ++samples) {
+  std::vector<double> residuals;
+  for (std::int64_t length = period_;;) {
     // An energy that is summed in float would seem to stay the same, were the state's size kept.
     // That adds round-off, which a factor with few digits would bias.
-    if (samples <= kRescaledSamples) {
+    if (std::ssize(residuals) < kRescaledSamples) {
       const double factor = size > 1 ? std::numbers::pi / 4 : std::numbers::pi / std::numbers::e;
       trial_->state().scale(factor);
       size *= factor * factor;
     }
-    const Energy after = exact_steps(steps);
-    const double residual = (after.energy - *after.net_input) / size - before;
+    const Energy after = exact_steps(length);
+    residuals.push_back((after.energy - *after.net_input) / size - before);
     before = after.energy / size;
-    sum += residual;
-    squares += residual * residual;
-    if (samples < least_samples) continue;
+    if (is_real && residuals.size() == 1) continue;
 
-    const double count = samples;
-    const double mean = std::abs(sum) / count;
-    const double variance = (squares - count * mean * mean) / std::max(count - 1, 1.0);
-    const double scatter = std::sqrt(std::max(variance, least_scatter * least_scatter));
-    const double doubt = scatter / std::sqrt(count);
-    if (mean + 2 * doubt + unseen / count <= limit) return true;
+    const auto count = static_cast<double>(residuals.size());
+    const double drift = std::abs(std::reduce(residuals.begin(), residuals.end()));
+    const double squares =
+        std::transform_reduce(residuals.begin(), residuals.end(), residuals.begin(), 0.0);
+    const double scatter =
+        std::sqrt(std::max((squares - drift * drift / count) / std::max(count - 1, 1.0),
+                           least_scatter * least_scatter * static_cast<double>(length)));
+    const double doubt = scatter * std::sqrt(count);
+    const double limit = most * count * static_cast<double>(length);
+    const double swung = count * static_cast<double>(length) /
+                         static_cast<double>(std::min(kStepsOfASwing, most_steps));
+    const double share_of_limit = is_real ? std::min(swung * swung, 1.0) : 1;
+    if (drift + 2 * doubt + unseen <= share_of_limit * limit) return true;
     // A few samples may overstate their scatter, and giving up may cost a twin.
-    const double clearly = samples < kTrustedSamples ? 4 : 1;
-    const double averaged_out = may_lengthen ? most_samples / 4 : std::sqrt(most_samples);
-    const bool hopeless =
-        mean - 4 * doubt > clearly * limit || 3 * scatter > clearly * limit * averaged_out;
-    if (!std::isfinite(mean) || count >= most_samples || (hopeless && samples > 2)) return false;
-    const double samples_needed = std::pow(3 * scatter / limit, 2);
-    if (may_lengthen && samples >= kTrustedSamples && samples_needed > kManySamples) {
-      steps *= std::lround(std::min(scatter / limit, most_samples / kTrustedSamples));
-      return {};
-    }
+    const double clearly = count < kTrustedSamples ? 4 : 1;
+    const auto most_samples =
+        std::floor(static_cast<double>(most_steps) / static_cast<double>(length));
+    const double last_doubt = scatter * std::sqrt(std::min<double>(most_samples, kTrustedSamples));
+    const bool is_hopeless = drift - 4 * doubt > clearly * limit ||
+                             3 * last_doubt > clearly * most * static_cast<double>(most_steps);
+    if (!std::isfinite(drift) || count >= most_samples || (is_hopeless && count > 2)) return false;
+    if (count < 2 * kTrustedSamples) continue;
+    for (std::size_t pair = 0; pair < kTrustedSamples; ++pair)
+      residuals[pair] = residuals[2 * pair] + residuals[2 * pair + 1];
+    residuals.resize(kTrustedSamples);
+    length *= 2;
   }
 }
 
@@ -296,11 +306,11 @@ bool Tiers::errors_balance() {
     trial_->load_rest();
     trial_->add_probe(run_.identity->sizes, amplitude_);
   };
-  if (balances(load_probe, kProbeDrift * probe_energy_ / steps, 1)) return true;
+  if (balances(load_probe, kProbeDrift * probe_energy_ / steps, false)) return true;
   // A probe breaks constraints that the run's own errors keep, as in a water layer.
   load_errors(round_off_share());
-  is_unbalanced_ =
-      !balances_within(run_.steps / 4, kProbeDrift * trial_->rough_energy(amplitude_) / steps, 1);
+  is_unbalanced_ = !balances_within(run_.steps / 4,
+                                    kProbeDrift * trial_->rough_energy(amplitude_) / steps, false);
   return !is_unbalanced_;
 }
 
@@ -308,8 +318,7 @@ bool Tiers::errors_balance() {
 // again. So unless no error can gain energy, one kick is followed for the run's steps.
 Outcome Tiers::no_hump() {
   TierProgress& progress = *progress_;
-  TwinResult unshared;
-  TwinResult& result = run_.precedent != nullptr ? run_.precedent->kick : unshared;
+  TwinResult& result = precedent_->kick;
   if (!progress.follows_kick()) {
     trial_->exchanger().make_exact();
     if (held_before(&Precedent::twin) || held_before(&Precedent::kick) || errors_balance())
@@ -347,7 +356,7 @@ Outcome Tiers::balanced() {
   const auto steps = static_cast<double>(run_.steps);
   if (held_before(&Precedent::twin) || !errors_balance()) return Outcome::fails;
   const double gain = limit_ * std::max(1.0, kLeastFolds * run_.room);
-  return balances([this] { load_loud_real_state(); }, gain / real_units() / steps, 2)
+  return balances([this] { load_loud_real_state(); }, gain / real_units() / steps, true)
              ? Outcome::holds
              : Outcome::fails;
 }
@@ -359,8 +368,12 @@ Outcome Tiers::coda() {
   TierProgress& progress = *progress_;
   if (progress.age == 0) {
     // An earlier run has needed a long coda, and its twin would fail again.
-    progress.is_after_twin |= held_before(&Precedent::kick) && run_.precedent->twin.age > 0 &&
-                              !run_.precedent->twin.holds;
+    const bool has_kick = held_before(&Precedent::kick);
+    if (has_kick && precedent_->twin.age > 0 && !precedent_->twin.holds)
+      progress.turn = Turn::long_coda;
+    // The kick that must follow is as long as a short twin.
+    if (progress.turn == Turn::usual && has_wide_room() && is_unbalanced_ && !has_kick)
+      return Outcome::fails;
     load_loud_real_state();
     progress.reference = trial_->rough_energy(amplitude_) * real_units();
   }
@@ -370,7 +383,7 @@ Outcome Tiers::coda() {
       gap_ * (std::max(run_.steps / 20, std::min<std::int64_t>(run_.steps / 4, 128)) / gap_ + 1);
   const double calm = limit_ / 4;
   // A longer one and its kick would take more steps than a twin, which serves later runs too.
-  const auto most_steps = progress.is_after_twin ? run_.steps * 5 / 4 : run_.steps / 4;
+  const auto most_steps = progress.turn == Turn::long_coda ? run_.steps * 5 / 4 : run_.steps / 4;
   while (progress.age / gap_ * gap_ < most_steps || progress.calm_steps > 0) {
     if (!reach_reading()) return Outcome::paused;
     const double energy = std::abs(trial_->rough_energy(amplitude_)) * real_units();
@@ -392,12 +405,12 @@ Outcome Tiers::coda() {
   return Outcome::fails;
 }
 
-bool Tiers::is_twin_calm(std::int64_t eighth) {
+bool Tiers::is_twin_calm() {
   const TierProgress& progress = *progress_;
   // A rise at a steady pace is in many modes, and so `during` has measured it.
   const double pace = kSteadyPace * std::max(progress.first_after - progress.last_during, 0.0);
   const double rise =
-      (progress.second_after - progress.first_after - pace) / static_cast<double>(eighth);
+      (progress.second_after - progress.first_after - pace) / static_cast<double>(eighth_);
   // Unless it is at a few nodes, whose share of this kick may have been small by chance.
   const bool is_local = progress.first_after > progress.last_during &&
                         progress.second_after > progress.first_after * (1 + kRoughShare) &&
@@ -409,17 +422,20 @@ bool Tiers::is_twin_calm(std::int64_t eighth) {
 // mode that grows may have had a small share of this kick by chance, which the extra steps make up.
 Outcome Tiers::twin() {
   TierProgress& progress = *progress_;
-  if (held_before(&Precedent::twin)) return Outcome::holds;
-  TwinResult unshared;
-  TwinResult& result = run_.precedent != nullptr ? run_.precedent->twin : unshared;
+  TwinResult& result = precedent_->twin;
+  const bool is_short = progress.turn == Turn::short_twin;
   if (progress.age == 0) {
-    result = {round_off_share(kForLaterRuns), run_.restored_lossily};
+    result = {.round_off_share = round_off_share(kForLaterRuns * (is_short ? kWideRoom : 1)),
+              .restored_lossily = run_.restored_lossily,
+              .highest_mean = progress.turn > Turn::short_twin ? result.highest_mean : 0,
+              .is_short = is_short};
     load_errors(result.round_off_share);
     progress.reference = std::max(probe_energy_, trial_->rough_energy(amplitude_));
   }
   const auto readings = (run_.steps + gap_ - 1) / gap_;
-  const auto eighth = (readings + 7) / 8;
-  const double step_noise = kTwinNoise / static_cast<double>(gap_ * (readings + 2 * eighth));
+  // The three eighths that show its rise lie on either side of this reading.
+  const auto pivot = is_short ? readings - 2 * eighth_ : readings;
+  const double step_noise = kTwinNoise / static_cast<double>(gap_ * (readings + 2 * eighth_));
   Allotment noise(trial_->exchanger(), run_.costs);
   noise.allow(amplitude_ * std::sqrt(step_noise * progress.reference), Allotment::Shaped::no);
   // On a small grid, scatter excuses a rise of several times `kTwinRise`. A mode that matters makes
@@ -427,13 +443,13 @@ Outcome Tiers::twin() {
   const auto least_eighths =
       2 + std::lround(8 / kLeastFolds * std::log1p(run_.findings->spread / kTwinRise));
   const auto is_decided = [&] {
-    const auto past = progress.age - gap_ * readings;
-    if (past < 2 * gap_ * eighth || past % (gap_ * eighth) != 0) return false;
-    if (past >= kMostEighths * gap_ * eighth) return true;
+    const auto past = progress.age - gap_ * pivot;
+    if (past < 2 * gap_ * eighth_ || past % (gap_ * eighth_) != 0) return false;
+    if (is_short || past >= kMostEighths * gap_ * eighth_) return true;
     // A wobble gets no further chances to fail it. A mode that grows does not calm down again.
-    if (!is_twin_calm(eighth)) return past == 2 * gap_ * eighth;
-    return !trial_->subject().comm->any(past < least_eighths * gap_ * eighth ||
-                                        bends_upward(progress, eighth));
+    if (!is_twin_calm()) return past == 2 * gap_ * eighth_;
+    return !trial_->subject().comm->any(past < least_eighths * gap_ * eighth_ ||
+                                        bends_upward(progress, eighth_));
   };
   while (!is_decided()) {
     if (!reach_reading()) return Outcome::paused;
@@ -444,27 +460,61 @@ Outcome Tiers::twin() {
         static_cast<double>(reading) / static_cast<double>(std::max<std::int64_t>(reading - 1, 1));
     progress.lowest = std::min(progress.lowest * aged * aged, level);
     if (reading <= readings)
-      progress.during += kFewModesLuck * std::max(level - kWobble * progress.lowest, 0.0);
-    if (reading > readings + 2 * eighth && (reading - readings - 1) % eighth == 0) {
+      progress.during += level + kFewModesLuck * std::max(level - kWobble * progress.lowest, 0.0);
+    if (reading > pivot + 2 * eighth_ && (reading - pivot - 1) % eighth_ == 0) {
       progress.last_during = progress.first_after;
       progress.first_after = std::exchange(progress.second_after, 0);
     }
-    if (reading > readings - eighth && reading <= readings) progress.last_during += level;
-    (reading <= readings            ? progress.during
-     : reading <= readings + eighth ? progress.first_after
+    if (reading > pivot - eighth_) {
+      (reading <= pivot             ? progress.last_during
+       : reading <= pivot + eighth_ ? progress.first_after
                                     : progress.second_after) += level;
+    }
     // The prices allow for the first steps' wobble, which a few readings cannot average out.
-    const auto counted = static_cast<double>(std::clamp(reading, eighth, readings));
+    const auto counted = static_cast<double>(std::clamp(reading, eighth_, readings));
     if (!(progress.during <= most_for_twin() * counted)) return Outcome::fails;
+    if (reading >= 3 * eighth_)
+      progress.lowest_mean = std::min(progress.lowest_mean, progress.during / counted);
     if (result.age + gap_ == progress.age) {
       result.age = progress.age;
       result.highest_mean = std::max(result.highest_mean, progress.during / counted);
     }
     if (pause_()) return Outcome::paused;
   }
-  const bool holds = is_twin_calm(eighth);
-  result.holds = holds && result.age == progress.age;
-  return holds ? Outcome::holds : Outcome::fails;
+  return is_twin_calm() ? Outcome::holds : Outcome::fails;
+}
+
+bool Tiers::has_risen() const {
+  const auto mean = [this](double sum) { return sum / static_cast<double>(eighth_); };
+  const double middle = mean(progress_->first_after);
+  const double ends = mean(progress_->last_during + progress_->second_after);
+  const double by_chance =
+      std::abs(middle - ends / 2) + std::max(kTwinRise, run_.findings->spread / 4);
+  return (middle + ends) / 3 - progress_->lowest_mean > kTwinNoise + by_chance;
+}
+
+// A steady rise may be that of one mode which feeds another, and so be far steeper in the run. A
+// short twin has far more round-off than the run, so it decides only if it holds.
+Outcome Tiers::twins() {
+  if (held_before(&Precedent::twin)) return Outcome::holds;
+  TierProgress& progress = *progress_;
+  if (progress.age == 0 && has_wide_room()) progress.turn = Turn::short_twin;
+  while (true) {
+    const bool is_short = progress.turn == Turn::short_twin;
+    // A start on other terms may have less room.
+    const Outcome outcome = is_short && !has_wide_room() ? Outcome::fails : twin();
+    if (outcome == Outcome::paused || (outcome == Outcome::fails && !is_short)) return outcome;
+    const bool is_level = trial_->subject().comm->all(!has_risen());
+    if (outcome == Outcome::holds && (is_level || progress.turn == Turn::third_twin)) {
+      precedent_->twin.holds = precedent_->twin.age == progress.age;
+      return outcome;
+    }
+    trial_->exchanger().make_exact();
+    const Turn next = is_short                       ? Turn::usual
+                      : progress.turn == Turn::usual ? Turn::second_twin
+                                                     : Turn::third_twin;
+    progress = {.trying = Tier::twin, .scale = progress.scale, .turn = next};
+  }
 }
 
 }  // namespace
@@ -475,7 +525,7 @@ Outcome try_tiers(Trial& trial, const LossyRun& run, TierProgress& progress,
   for (const auto& [tier, test] : {std::pair{Tier::faded, &Tiers::faded},
                                    {Tier::balanced, &Tiers::balanced},
                                    {Tier::coda, &Tiers::coda},
-                                   {Tier::twin, &Tiers::twin}}) {
+                                   {Tier::twin, &Tiers::twins}}) {
     if (tier < progress.trying) continue;
     if (tier > progress.trying) progress = {.trying = tier, .scale = progress.scale};
     const Outcome outcome = progress.follows_kick() ? Outcome::holds : (tiers.*test)();
@@ -483,9 +533,9 @@ Outcome try_tiers(Trial& trial, const LossyRun& run, TierProgress& progress,
       return tiers.no_hump();
     if (outcome != Outcome::fails) return outcome;
     trial.exchanger().make_exact();
-    if (progress.is_after_twin) return Outcome::fails;
+    if (progress.turn == Turn::long_coda) return Outcome::fails;
   }
-  progress = {.trying = Tier::coda, .scale = progress.scale, .is_after_twin = true};
+  progress = {.trying = Tier::coda, .scale = progress.scale, .turn = Turn::long_coda};
   const Outcome outcome = tiers.coda();
   return outcome == Outcome::holds ? tiers.no_hump() : outcome;
 }

@@ -100,7 +100,7 @@ The checks' listener also kicked the mean and the shortest wave, for 12 to 24 st
 
 ## Not built: one run of noise for the twin and the audit
 
-With that audit and [a short twin](searching-the-twin.md), one run for both would save a quarter of the run's steps, and only in a lone run: a later shot takes no twin.
+With that audit, one run for both would save a quarter of the run's steps, and only in a lone run: a later shot takes no twin.
 
 | Option | Why not |
 | --- | --- |

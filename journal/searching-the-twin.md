@@ -25,7 +25,7 @@ With the budget spent, a rise of a fifth breaks the promise, and the draw is tha
 | Count a steady rise 64 times, as a rebound | Not built. [It failed sound runs with a CPML](search-for-wrong-answers.md) |
 | **A twin that has risen is followed by another, up to three.** Each must hold | 6 of 43, where the same seeds had 12. The rest hid behind the other modes' damping |
 | Three twins always | Not built. About 3% by those odds, for 2.8 more times the run's steps |
-| **And a run that foresees a twin spends a quarter of its budget** | **SHEAR** |
+| **And a run that foresees a twin spends a quarter of its budget** | **1 of 38** |
 
 The second change costs one bit for each noisy value, in the real steps only. A mode must then grow 20 times as much to matter, so the search aims higher too. A fading field spends far less anyway, and pays nothing.
 
@@ -41,15 +41,14 @@ The limit now goes as that square too, up to 32 steps. A run in double still pas
 Not mended, and seen only on paper: the limit takes a mode that matters to gain 8 e-folds over the run. One that feeds another gains 3, so the balance could pass 2.7 times the budget that is left.
 The probe must miss it too, which needs over 3,000 steps, or millions of nodes. A limit of 3 would cost a long balance seven times the steps.
 
-## A short twin
+## A short twin, which lost
 
-A twin took 1.25 to 1.75 times the run's steps. The steps past the run's are there in case a growing mode had a small share of the kick, and each eighth raises such a mode by e or more.
+A twin takes 1.25 to 1.75 times the run's steps. The steps past the run's are there in case a growing mode had a small share of the kick, and each eighth raises such a mode by e or more.
 A fading run has spent about 1e-4 of its budget. If both that and its round-off, with its margin of 64, could be 64 times larger, then a mode must be 64 times larger to matter. That is worth four eighths.
 
-So such a run's twin has 64 times the round-off, and ends with the run's steps. Its limits are the same. It decides only if it holds and has not risen: otherwise the usual twins follow.
-It serves only later runs with as much room. No coda comes first, since the kick that must follow a coda is as long.
+So I gave such a run's twin 64 times the round-off, and ended it with the run's steps. On the elastic example with 400 steps, the verdict took 418 steps in place of 844. On paper its odds of a miss were 3e-4, far better than those of a run that has spent its budget.
 
-For a mode that only round-off reaches, the odds are about what they were. For one that noise reaches they are worse than they were for the same run, and far better than for a run that has spent its budget.
-WIDE
+**The search got one past it,** of 59 such runs that were over: seed 10229, at 3.07 tolerances. The whole twin catches that one. The kick had a fortieth of the mode's usual size, and the twin's own noise then cancelled it.
+I suspected the codec of pulling a slow change back, but its error's slope against that change was -0.013 +- 0.007. So it was luck, which a run of that kind did not need before. It is in the history, and "Take the short twin out" removes it.
 
-On the elastic example with 400 steps, the verdict took 844 steps, and now takes 418.
+What stays is the order. A coda that would have to fall eight times as fast as the run has so far now comes after the twin. A run passes if either holds, so that detects as much.

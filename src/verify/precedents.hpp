@@ -17,10 +17,8 @@ struct TwinResult {
   std::int64_t age = 0;
   double highest_mean = 0;  ///< Of its energy up to that age, over the first.
   bool holds = false;
-  bool is_short = false;  ///< So it holds only for a run that has spent next to nothing.
   static auto fields(auto& s) {
-    return std::tie(s.round_off_share, s.restored_lossily, s.age, s.highest_mean, s.holds,
-                    s.is_short);
+    return std::tie(s.round_off_share, s.restored_lossily, s.age, s.highest_mean, s.holds);
   }
 };
 

@@ -120,18 +120,6 @@ TEST(Verdict, TakesNoSecondTwinOfTheSameSolver) {
   EXPECT_LT(again.extra_steps, kSteps / 8);
 }
 
-TEST(Verdict, EndsATwinWithTheRunOnlyIfThatHasSpentNextToNothing) {
-  const Physics physics{.gain = 0.9994};
-  Options quiet = kLossy;
-  quiet.noise_share = 1e-3;
-  const Verdict verdict = verdict_on(physics, quiet);
-  EXPECT_EQ(verdict.tier, Tier::twin);
-  EXPECT_GE(verdict.extra_steps, kSteps);
-  EXPECT_LT(verdict.extra_steps, kSteps * 9 / 8);
-  EXPECT_LT(verdict_on(physics, quiet).extra_steps, kSteps / 8);
-  EXPECT_GE(verdict_on(physics).extra_steps, kSteps * 5 / 4);
-}
-
 TEST(Verdict, TakesEnoughStepsToSeeThroughAnEnergyInFloat) {
   const double limit_a_step = kLossy.tolerance * kLossy.tolerance / kSteps;
   const Verdict verdict = verdict_on({.sums_in_float = true});

@@ -27,7 +27,7 @@ struct TierProgress {
   double lowest = 1;  ///< Of those energies, or of the coda's over the level that counts as calm.
   std::int64_t calm_steps = 0;
   /// The rest is stored last. A long coda comes after twins that have failed.
-  enum class Turn : std::uint8_t { usual, long_coda, short_twin, second_twin, third_twin };
+  enum class Turn : std::uint8_t { usual, long_coda, second_twin, third_twin };
   Turn turn = Turn::usual;
   double lowest_mean = HUGE_VAL;  ///< Of the twin's energies, up to any age from 3 eighths on.
 

@@ -49,10 +49,6 @@ constexpr double kForLaterRuns = 1.5;
 constexpr double kWobble = 2;
 constexpr double kFewModesLuck = 64;
 
-/// A twin goes past the run's steps in case a growing mode had a small share of it. If every error
-/// could be so many times larger, a mode that matters has as good odds to show without those steps.
-constexpr double kWideRoom = 64;
-
 /// The share of the last limit that holds for the whole run. Before a surge the limit was lower. An
 /// error that had grown past it since the surges before would have gone on at that rate.
 double share_before_surges(const LossyRun& run) {
@@ -115,11 +111,6 @@ class Tiers {
   /// The highest mean energy that the run has room for, over the twin's first.
   [[nodiscard]] double most_for_twin() const {
     return 1 + budget::kSlackShare + run_.room / 2 * limit_ / run_.limit;
-  }
-  [[nodiscard]] bool has_wide_room() const {
-    const double booked = 1 - budget::kSlackShare - run_.room;
-    return kWideRoom * std::max(booked, round_off_share()) * run_.limit <= limit_ &&
-           run_.steps >= 8 * gap_;
   }
   /// Whether an earlier run's twin or kick serves this one.
   [[nodiscard]] bool held_before(TwinResult Precedent::*test) const;
@@ -195,8 +186,7 @@ void Tiers::load_errors(double round_off_share) {
 
 bool Tiers::held_before(TwinResult Precedent::*test) const {
   const TwinResult& twin = precedent_->*test;
-  return twin.holds && (!twin.is_short || has_wide_room()) &&
-         round_off_share(twin.is_short ? kWideRoom : 1) <= twin.round_off_share &&
+  return twin.holds && round_off_share() <= twin.round_off_share &&
          (twin.restored_lossily || !run_.restored_lossily) && twin.highest_mean <= most_for_twin();
 }
 
@@ -371,9 +361,12 @@ Outcome Tiers::coda() {
     const bool has_kick = held_before(&Precedent::kick);
     if (has_kick && precedent_->twin.age > 0 && !precedent_->twin.holds)
       progress.turn = Turn::long_coda;
-    // The kick that must follow is as long as a short twin.
-    if (progress.turn == Turn::usual && has_wide_room() && is_unbalanced_ && !has_kick)
+    // It would have to fall eight times as fast as it has so far, and a kick would still follow.
+    const double fallen = run_.peak / run_.findings->report_unit / run_.energy;
+    if (progress.turn == Turn::usual && is_unbalanced_ && !has_kick &&
+        4 * run_.energy > fallen * fallen * limit_) {
       return Outcome::fails;
+    }
     load_loud_real_state();
     progress.reference = trial_->rough_energy(amplitude_) * real_units();
   }
@@ -423,18 +416,14 @@ bool Tiers::is_twin_calm() {
 Outcome Tiers::twin() {
   TierProgress& progress = *progress_;
   TwinResult& result = precedent_->twin;
-  const bool is_short = progress.turn == Turn::short_twin;
   if (progress.age == 0) {
-    result = {.round_off_share = round_off_share(kForLaterRuns * (is_short ? kWideRoom : 1)),
+    result = {.round_off_share = round_off_share(kForLaterRuns),
               .restored_lossily = run_.restored_lossily,
-              .highest_mean = progress.turn > Turn::short_twin ? result.highest_mean : 0,
-              .is_short = is_short};
+              .highest_mean = progress.turn == Turn::usual ? 0 : result.highest_mean};
     load_errors(result.round_off_share);
     progress.reference = std::max(probe_energy_, trial_->rough_energy(amplitude_));
   }
   const auto readings = (run_.steps + gap_ - 1) / gap_;
-  // The three eighths that show its rise lie on either side of this reading.
-  const auto pivot = is_short ? readings - 2 * eighth_ : readings;
   const double step_noise = kTwinNoise / static_cast<double>(gap_ * (readings + 2 * eighth_));
   Allotment noise(trial_->exchanger(), run_.costs);
   noise.allow(amplitude_ * std::sqrt(step_noise * progress.reference), Allotment::Shaped::no);
@@ -443,9 +432,9 @@ Outcome Tiers::twin() {
   const auto least_eighths =
       2 + std::lround(8 / kLeastFolds * std::log1p(run_.findings->spread / kTwinRise));
   const auto is_decided = [&] {
-    const auto past = progress.age - gap_ * pivot;
+    const auto past = progress.age - gap_ * readings;
     if (past < 2 * gap_ * eighth_ || past % (gap_ * eighth_) != 0) return false;
-    if (is_short || past >= kMostEighths * gap_ * eighth_) return true;
+    if (past >= kMostEighths * gap_ * eighth_) return true;
     // A wobble gets no further chances to fail it. A mode that grows does not calm down again.
     if (!is_twin_calm()) return past == 2 * gap_ * eighth_;
     return !trial_->subject().comm->any(past < least_eighths * gap_ * eighth_ ||
@@ -461,14 +450,14 @@ Outcome Tiers::twin() {
     progress.lowest = std::min(progress.lowest * aged * aged, level);
     if (reading <= readings)
       progress.during += level + kFewModesLuck * std::max(level - kWobble * progress.lowest, 0.0);
-    if (reading > pivot + 2 * eighth_ && (reading - pivot - 1) % eighth_ == 0) {
+    if (reading > readings + 2 * eighth_ && (reading - readings - 1) % eighth_ == 0) {
       progress.last_during = progress.first_after;
       progress.first_after = std::exchange(progress.second_after, 0);
     }
-    if (reading > pivot - eighth_) {
-      (reading <= pivot             ? progress.last_during
-       : reading <= pivot + eighth_ ? progress.first_after
-                                    : progress.second_after) += level;
+    if (reading > readings - eighth_) {
+      (reading <= readings             ? progress.last_during
+       : reading <= readings + eighth_ ? progress.first_after
+                                       : progress.second_after) += level;
     }
     // The prices allow for the first steps' wobble, which a few readings cannot average out.
     const auto counted = static_cast<double>(std::clamp(reading, eighth_, readings));
@@ -493,28 +482,20 @@ bool Tiers::has_risen() const {
   return (middle + ends) / 3 - progress_->lowest_mean > kTwinNoise + by_chance;
 }
 
-// A steady rise may be that of one mode which feeds another, and so be far steeper in the run. A
-// short twin has far more round-off than the run, so it decides only if it holds.
+// A steady rise may be that of one mode which feeds another, and so be far steeper in the run.
 Outcome Tiers::twins() {
   if (held_before(&Precedent::twin)) return Outcome::holds;
   TierProgress& progress = *progress_;
-  if (progress.age == 0 && has_wide_room()) progress.turn = Turn::short_twin;
   while (true) {
-    const bool is_short = progress.turn == Turn::short_twin;
-    // A start on other terms may have less room.
-    const Outcome outcome = is_short && !has_wide_room() ? Outcome::fails : twin();
-    if (outcome == Outcome::paused || (outcome == Outcome::fails && !is_short)) return outcome;
-    const bool is_level = trial_->subject().comm->all(!has_risen());
-    if (outcome == Outcome::holds && (is_level || progress.turn == Turn::third_twin)) {
-      precedent_->twin.holds = precedent_->twin.age == progress.age;
-      return outcome;
-    }
+    if (const Outcome outcome = twin(); outcome != Outcome::holds) return outcome;
+    if (progress.turn == Turn::third_twin || !trial_->subject().comm->any(has_risen())) break;
     trial_->exchanger().make_exact();
-    const Turn next = is_short                       ? Turn::usual
-                      : progress.turn == Turn::usual ? Turn::second_twin
-                                                     : Turn::third_twin;
-    progress = {.trying = Tier::twin, .scale = progress.scale, .turn = next};
+    progress = {.trying = Tier::twin,
+                .scale = progress.scale,
+                .turn = progress.turn == Turn::usual ? Turn::second_twin : Turn::third_twin};
   }
+  precedent_->twin.holds = precedent_->twin.age == progress.age;
+  return Outcome::holds;
 }
 
 }  // namespace

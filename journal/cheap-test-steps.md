@@ -23,6 +23,7 @@ A step by whole blocks sends 11,200 kB there, and a plain one about 300. The hos
 | An operator skips inputs that are all 0, in a step from rest | 64 lone sources: 3.5 s of CPU to 1.2. Five steps of zeros by whole blocks are gone, each of which took 5 s on 480 machines | The result is 0 by either route. All ranks agree on that by one sum, unless the step is local |
 | `sbx-wave` holds no mean in a step in which only a wavelet fires | 64 sums over all ranks, or 18 s on 480 machines | Nothing has drifted in a state at rest |
 | A warm restart takes one full local step in place of three | Two steps of about 1 s on 480 machines | A real step has just answered the first one's probe. The last is from rest, and skips its zeros |
+| The energy after a step from rest skips zeros too | Seven uses of the star, for a leapfrog | The same |
 | Listing the sources takes no hash and no `exp2` for each amplitude | Not timed apart. The list took 6 s on 480 machines | The sums have the same bits |
 
 The skip replaced a local first try of each step from rest, which is deleted.
@@ -62,6 +63,18 @@ The bound takes the operator's input to be spread as the state is. A weight that
 | Adding the transform's round-off inside the star | Not built. It needs a sum for each plane, and a constant for each kind of pass |
 
 **No restart brings a look forward.** We had thought so, since one came ten steps after each. That was the look at the loudest step, 108, and both runs had gone back to the save near step 100.
+
+## On 128 machines
+
+One run had the changes down to the skip of zeros, but for the quick probe and the strides. It also had quicker collectives and a new pacer, and other machines, so the gains are not these changes' alone.
+
+| s | Before | Then |
+| --- | --- | --- |
+| A first start's checks | 118 | 77 |
+| A restart's checks | 6.1 | 3.4 |
+| A look, without its sum | 9 | 4 |
+
+Lone sources still took 6.6 s there, of which 4.3 were the sums that are now gone. The four whole steps took 14, the prices 26, and the steps by the star of the ladder and the marks 8.
 
 ## A sponge of one cell
 

@@ -231,7 +231,7 @@ bool Amplitudes::cancel(const LocalSteps& steps, const std::vector<Term>& terms,
     const double squares = trial_->subject().comm->all_reduce(steps.projection().squares, MPI_SUM);
     amplitude =
         std::isnormal(squares) ? power_of_two_above(std::sqrt(squares)) : std::max(probe, 1.0);
-    most = share * share * trial_->rough_energy(amplitude);
+    most = share * share * trial_->first_energy(amplitude);
   }
   if (!is_energy_within(amplitude, most)) return false;
   if (!steps.has_arrays_without_energy()) return true;

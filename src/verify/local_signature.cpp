@@ -46,7 +46,7 @@ LocalSigner::LocalSigner(Trial& trial, const Identity& identity, std::int64_t ex
       identity_(&identity),
       recipe_(&identity.recipe.value()),
       exchanges_(exchanges),
-      steps_(trial, identity, findings_) {}
+      steps_(trial, identity, findings_, exchanges) {}
 
 bool LocalSigner::exchanges_only_the_state() {
   if (!take(0, Reply::echo)) is_void_ = true;

@@ -25,6 +25,9 @@ class LocalSteps {
 
   /// After a real step. Arrays that the findings call outputs are left out of digests.
   LocalSteps(Trial& trial, const Identity& identity, const Findings& findings);
+  /// For a step that is known to have so many `exchanges`. Not collective.
+  LocalSteps(Trial& trial, const Identity& identity, const Findings& findings,
+             std::int64_t exchanges);
 
   [[nodiscard]] Trial& trial() const { return *trial_; }
   [[nodiscard]] std::int64_t typical_step() const { return identity_->typical_step; }

@@ -71,7 +71,7 @@ double NoiseChecks::read_prices() {
 double NoiseChecks::read_kick() {
   if (findings_->costs.empty()) return 0;
   kick();
-  return trial_->rough_energy(findings_->amplitude, kCoarseShare) / probe_energy();
+  return trial_->first_energy(findings_->amplitude, kCoarseShare) / probe_energy();
 }
 
 bool NoiseChecks::agree(double reading, double then) const {

@@ -72,7 +72,7 @@ double Pricer::kick_on(double probe, exchange::Use use, Band band, double roughn
     exchanger.set_test_noise(use, noise);
     trial_->rough_step(n_, roughness);
     exchanger.set_test_noise(use, {});
-    kick_energy_ = trial_->rough_energy(amplitude, roughness);
+    kick_energy_ = trial_->first_energy(amplitude, roughness);
     if (attempt > 0 && kick_energy_ < least_energy) {
       for (int step = 0; step < kStepsToShow; ++step) trial_->rough_step(n_);
       kick_energy_ = trial_->rough_energy(amplitude, roughness);

@@ -11,10 +11,13 @@
 namespace sbx::run {
 
 std::uint64_t Checks::signed_settings() const {
+  std::uint64_t program = subject_.provenance.program;
+  if (!has_sums(subject_.provenance))
+    program = take_provenance(*subject_.comm, true, 0, {}).program;
   const auto key = Certificates::key_of(
-      take_provenance(*subject_.comm, true, 0, {}).program, digest_of_boxes(subject_),
-      static_cast<std::int64_t>(compress_), tolerance_, validated_,
-      std::max(subject_.last_step, subject_.budget_steps), subject_.solver->advance != nullptr);
+      program, digest_of_boxes(subject_), static_cast<std::int64_t>(compress_), tolerance_,
+      validated_, std::max(subject_.last_step, subject_.budget_steps),
+      subject_.solver->advance != nullptr);
   return certificates_.whole_key("signature", key);
 }
 

@@ -206,6 +206,12 @@ double Trial::rough_energy(double amplitude, double share) {
   return total;
 }
 
+double Trial::first_energy(double amplitude, double share) {
+  double total = 0;
+  exchanger().expect_zeros([&] { total = rough_energy(amplitude, share); });
+  return total;
+}
+
 // The star drops couplings that are under the round-off of `float`, but far over that of `double`.
 bool Trial::has_short_route() const { return subject_.precision > 1e-10 && has_dear_exact_route(); }
 

@@ -124,6 +124,8 @@ class Trial {
   /// ever raises an error's energy, but for chance.
   void rough_step(std::int64_t steps_done, double share = kRoughShare);
   double rough_energy(double amplitude = 1, double share = kRoughShare);
+  /// The same after one step from rest, which may have left the energy's operators only zeros.
+  double first_energy(double amplitude, double share = kRoughShare);
   /// Whether there is a route that sends far less of exact data, and differs only by round-off.
   /// Not collective.
   [[nodiscard]] bool has_short_route() const;

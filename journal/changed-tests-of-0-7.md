@@ -109,3 +109,14 @@ About 75 tests that move, copy or rename a folder, or unpack an old release's st
 | `a_reader_resumes_unless_its_input_has_taken_steps` | A reader whose input has changed is no longer passed over. It is held to the same rule as in its own folder |
 | The two tests of a new folder that repeats an older release's result | Deleted. Every new folder does that now, which `an_unused_path_is_a_new_run_once_the_others_have_finished` checks |
 | `late_series_in_unfinished_run`, a known issue | Deleted. The folder is declared `new`, or else it is that run's own and is rightly refused |
+
+## One result id
+
+| Test | Change and reason |
+| --- | --- |
+| Most of `test_grown_jobs`, `test_outlived_results`, `test_forerunners`, `test_replaced_arrays`, and single ones of `test_handed_bytes`, `test_dealt_shares`, `test_runs_on_threads`, `test_released_migration`, `test_results_of_0_5`, `test_no_test_steps` and `request_test` | They give `SBX_UPSTREAM` where sbx chose by itself, and expect the same results. Several also check the refusal without it |
+| Three of `test_results`, two of `test_replaced_arrays` | The refusal has one wording for a run that was read |
+| Those of `test_scratch_runs` and `test_outlived_results` that told an edit to an unsaved run from none | Replaced by `a_run_that_saves_nothing_is_new_to_each_start` and the launcher's case. Every such start is now refused, edited or not |
+| `a_run_is_not_made_from_those_that_came_after_it` | It holds within a start. Another order in a later start is refused |
+| `record_test` | The fields of deleted features are skipped. Every format is now also checked after it has been written as 15 |
+| Five known issues | `windows_read_backward_can_never_go_on`, `added_shot_missed_after_a_recall`, `rising_reader_lacks_erased_frames` and `untested_shots_start_over` are tests in `test_grown_jobs`. `last_digits_with_no_folder_refused` is the stated rule for a run that saves nothing |

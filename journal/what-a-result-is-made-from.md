@@ -1,5 +1,7 @@
 # What a result is made from
 
+[one-result-id.md](one-result-id.md) has since replaced the automatic choices below.
+
 **The problem.** A job solves several runs, and the user corrects one. sbx compares each later run's step, and sees it read frames and kept arrays.
 It does not see a body read memory or a file. Images that were made that way stayed 38 to 140% off, with exit code 0.
 

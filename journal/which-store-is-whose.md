@@ -1,5 +1,7 @@
 # Which store is whose
 
+[declared-folders.md](declared-folders.md) has since replaced the search and the guesses below.
+
 A launcher gives a machine one store, and a survey has a run for each shot. This replaces the rule in
 [stores-of-shots.md](stores-of-shots.md), which had four faults:
 

@@ -40,17 +40,17 @@ struct Recipe {
   std::int64_t receivers = 0;
   std::uint64_t step_bits = 0;
   std::uint64_t receiver_bits = 0;
-  /// Whether one more probe takes two steps, so that it shows what went into unmarked arrays. The
-  /// record has this apart from the rest, and only since version 7.
+  /// Whether one more probe takes two steps, so that it shows what went into unmarked arrays.
   bool takes_two_steps = false;
-  /// Whether the receivers' marks are of probes that no step has touched. Apart, since version 11.
+  /// Whether the receivers' marks are of probes that no step has touched.
   bool samples_probes = false;
-  /// Whether `mark_by_colours` stands for each array's two halves. Apart, since version 12.
+  /// Whether `mark_by_colours` stands for each array's two halves.
   bool by_colours = false;
 
   static auto fields(auto& s) {
     return std::tie(s.step, s.linear, s.from_start, s.rungs, s.outputs, s.has_start, s.is_kept,
-                    s.receivers, s.step_bits, s.receiver_bits);
+                    s.receivers, s.step_bits, s.receiver_bits, s.takes_two_steps, s.samples_probes,
+                    s.by_colours);
   }
 };
 
@@ -91,12 +91,12 @@ struct PatternShape {
   std::vector<std::uint32_t> arrays{};  ///< None if there is no such field.
   std::int64_t steps = 0;
   std::uint64_t layout = 0;  ///< Of the boxes that it was found on, and the probe's amplitude.
-  bool has_sums = false;     ///< Whether each step's sums are kept too. Apart, since version 14.
+  bool has_sums = false;     ///< Whether each step's sums are kept too.
   friend bool operator==(const PatternShape&, const PatternShape&) = default;
-  static auto fields(auto& s) { return std::tie(s.arrays, s.steps, s.layout); }
+  static auto fields(auto& s) { return std::tie(s.arrays, s.steps, s.layout, s.has_sums); }
 };
 
-/// A problem in a few numbers, by which a run knows another that it has read from.
+/// A problem in a few numbers, which show how far two are apart.
 struct Outline {
   std::uint64_t kind = 0;   ///< A digest of the arrays' names and grids.
   std::uint64_t units = 0;  ///< One of the number of steps and the sources' scales.
@@ -113,17 +113,6 @@ struct Loss {
   static auto fields(auto& s) {
     return std::tie(s.error, s.block_bound, s.block_tolerance, s.restart_error);
   }
-};
-
-/// A run that came just before a pass, and whose results that may have read. See `Inputs`.
-struct Forerunner {
-  std::string folder{};  ///< From the reader's own.
-  Outline outline{};
-  bool was_read_early = false;  ///< Before the reader was made.
-  /// A digest of the folders that it had read itself, or 0. The record has this apart, and only
-  /// since version 9.
-  std::uint64_t inputs = 0;
-  static auto fields(auto& s) { return std::tie(s.folder, s.outline, s.was_read_early); }
 };
 
 /// Tells one problem from another, to round-off and on any number of ranks. The larger part, which
@@ -154,29 +143,30 @@ struct Identity {
   std::int64_t projected_steps = 0;
   bool by_amplitudes = false;  ///< And not what a step makes of them.
   std::optional<Readings> readings{};
-  /// The unit in which each source's amplitudes are marked. See `Amplitudes::scales`. Release 0.3
-  /// had neither this nor what follows, so `CheckRecord` lists them apart from the rest.
+  /// The unit in which each source's amplitudes are marked. See `Amplitudes::scales`.
   std::vector<std::uint8_t> scales{};
   std::optional<Recipe> recipe{};  ///< None if the step cannot be tested.
   bool step_was_edited = false;    ///< Between two of the real steps.
   Deposits deposits{};
   PatternShape pattern{};
   std::optional<Outline> outline{};
-  /// Since version 9. The sums of earlier ones may lack a source. See `Echo::seemed_silent`.
+  /// Otherwise the sums may lack a source. See `Echo::seemed_silent`.
   bool hears_all_sends = false;
-  LocalSignature local{};  ///< Since version 11. It is all 0 if there is none.
-  /// Since version 13. All test steps of the first start made the same exchanges, from the solver's
+  LocalSignature local{};  ///< It is all 0 if there is none.
+  /// All test steps of the first start made the same exchanges, from the solver's
   /// first call in that process on. So it makes none only to keep the result.
   bool keeps_no_exchange = false;
-  RouteBits by_route{};  ///< Since version 13.
-  /// Since version 15. The sum of each of `StepProjections::lone_sources`.
+  RouteBits by_route{};
+  /// The sum of each of `StepProjections::lone_sources`.
   std::vector<double> lone_sources{};
 
   [[nodiscard]] bool knows_solver() const { return !sizes.empty(); }
   static auto fields(auto& s) {
     return std::tie(s.initial, s.budget_steps, s.job, s.start, s.why_unidentified, s.typical_step,
                     s.sizes, s.amplitude, s.large_amplitude, s.source_step, s.has_tiles,
-                    s.projected_steps, s.by_amplitudes, s.readings);
+                    s.projected_steps, s.by_amplitudes, s.readings, s.scales, s.recipe,
+                    s.step_was_edited, s.deposits, s.pattern, s.outline, s.hears_all_sends, s.local,
+                    s.keeps_no_exchange, s.by_route, s.lone_sources);
   }
 };
 
@@ -192,15 +182,10 @@ struct Place {
   std::int64_t retakes = 0;  ///< How often it was taken again, since it may be another's.
   /// The steps that it had given up when it first finished. Any more have replaced a result.
   std::optional<std::int64_t> first_result{};
-  /// The sum of those further steps in the process's earlier runs, when this pass began.
-  std::int64_t replaced_before = 0;
-  bool outdated = false;  ///< It was saved before it could go back for such a replacement.
-  /// The last start that passed over a checkpoint, which may have been a result. The record has
-  /// this apart from the rest, and only since version 7.
-  std::int64_t fell_back_in = 0;
+  bool outdated = false;  ///< It was saved before it could go back for an input that had changed.
   static auto fields(auto& s) {
     return std::tie(s.folder, s.turn, s.commands, s.has_fingerprint, s.finished, s.retakes,
-                    s.first_result, s.replaced_before, s.outdated);
+                    s.first_result, s.outdated);
   }
 };
 
@@ -214,15 +199,16 @@ struct Handed {
   std::int64_t origin_steps = 0;
   bool is_as_left = false;  ///< By that run, bit for bit.
   bool is_reset = false;    ///< The program cleared it between the restore and the first step.
-  /// The record has the rest apart, and only since version 10. The size is that on every rank
+  /// The size is that on every rank
   /// that had any bytes, and the digest that of each such rank's. Both are 0 if those differed.
   std::uint64_t common_size = 0;
   std::uint64_t common_digest = 0;
-  /// It comes from a record before version 10, whose two flags were estimates.
-  bool is_of_0_4 = false;
+  /// The two flags above are estimates, and the digest may be of another form. See `upgrade.cpp`.
+  bool has_estimates = false;
   bool is_as_dealt = false;  ///< By that run's restore, with no step since. It is not stored.
   static auto fields(auto& s) {
-    return std::tie(s.name, s.digest, s.ranks, s.origin, s.origin_steps, s.is_as_left, s.is_reset);
+    return std::tie(s.name, s.digest, s.ranks, s.origin, s.origin_steps, s.is_as_left, s.is_reset,
+                    s.common_size, s.common_digest, s.has_estimates);
   }
 };
 
@@ -318,15 +304,13 @@ struct Findings {
   std::vector<std::string> exact_items{};
   /// What the client reports for a unit of energy. 0: not known yet.
   double report_unit = 0;
-  /// The record has the rest apart, and only since version 13. A sweep has found no source in this
+  /// A sweep has found no source in this
   /// step or any later one.
   std::int64_t end_of_sources = INT64_MAX;
-  /// Only release 0.5 used this.
-  std::optional<bool> reports_sources{};
-  /// Since version 14. In some `odd_steps` a use carries other data, so its noise cannot be shaped.
+  /// In some `odd_steps` a use carries other data, so its noise cannot be shaped.
   bool cargo_varies = false;
-  Preview preview{};  ///< Since version 14.
-  /// Since version 15. For each array, its `checkpoint::MeasuredArray::cost`, or -1 if its weights
+  Preview preview{};
+  /// For each array, its `checkpoint::MeasuredArray::cost`, or -1 if its weights
   /// round it. It is empty if none has been measured.
   std::vector<double> rounding_costs{};
 
@@ -346,7 +330,8 @@ struct Findings {
                     s.guard_tripped, s.amplitude, s.shares, s.outputs, s.round_off, s.conserves,
                     s.has_net_input, s.driven, s.energy_is_dear, s.costs, s.bands, s.spread,
                     s.growth, s.losses, s.item_unit, s.exact_items, s.report_unit, s.round_off_law,
-                    s.orders, s.price_reading);
+                    s.orders, s.price_reading, s.end_of_sources, s.cargo_varies, s.preview,
+                    s.rounding_costs);
   }
 };
 

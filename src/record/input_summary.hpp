@@ -71,7 +71,9 @@ struct InputSummaries {
   std::vector<InputSummary> inputs{};  ///< In the order of their names.
   /// Of the largest array's boxes, by axis. It is 0 where they differ.
   std::vector<std::int64_t> extents{};
-  static auto fields(auto& s) { return std::tie(s.is_declared, s.boxes, s.last_step, s.inputs); }
+  static auto fields(auto& s) {
+    return std::tie(s.is_declared, s.boxes, s.last_step, s.inputs, s.extents);
+  }
 };
 
 }  // namespace sbx::run

@@ -60,7 +60,7 @@ class HandedBytes {
     std::uint64_t digest_in_0_4 = 0;  ///< To which `protect_memory` was never blank.
 
     [[nodiscard]] bool is_same_as(const Handed& then) const {
-      return then.digest == first.digest || (then.is_of_0_4 && then.digest == digest_in_0_4);
+      return then.digest == first.digest || (then.has_estimates && then.digest == digest_in_0_4);
     }
   };
 

@@ -61,7 +61,7 @@ struct Precedent {
 
   static auto fields(auto& s) {
     return std::tie(s.key, s.findings, s.bears_rough_steps, s.gauges, s.receiver_bits, s.followed,
-                    s.trace_noise, s.twin, s.kick, s.findings.rounding_costs);
+                    s.trace_noise, s.twin, s.kick);
   }
 };
 

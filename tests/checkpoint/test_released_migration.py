@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.checkpoint.folders import start
-from tests.support.mpirun import needs_open_mpi
+from tests.support.mpirun import declared, needs_open_mpi
 
 pytestmark = needs_open_mpi
 PROGRAM = """
@@ -61,6 +61,7 @@ PROGRAM = """
 
 
 @pytest.mark.parametrize("first", ["", "always", "lossless forward"])
+@declared(SBX_UPSTREAM="redo")
 def test_a_reader_of_0_3_is_taken_again_with_its_input(tmp_path: Path, first: str) -> None:
     shutil.unpack_archive(Path(__file__).with_name("released_migration.tar.xz"), tmp_path)
     if first:

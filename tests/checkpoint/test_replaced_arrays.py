@@ -2,7 +2,7 @@
 from pathlib import Path
 
 from tests.checkpoint.folders import start
-from tests.support.mpirun import needs_open_mpi
+from tests.support.mpirun import declared, needs_open_mpi
 
 pytestmark = needs_open_mpi
 # `source` takes so many steps and keeps its state. The reader adds `got` to its image in each step.
@@ -41,14 +41,15 @@ def test_an_unfinished_reader_is_refused(tmp_path: Path) -> None:
     start(SOURCE_FIRST, tmp_path, 10, 60, 2, code=75)
     start(SOURCE_FIRST, tmp_path, 10, 60, 22, code=75)
     for _ in range(2):
-        assert "have read last of" in start(SOURCE_FIRST, tmp_path, 20, 60, -1, code=64).stderr
+        assert "has read results" in start(SOURCE_FIRST, tmp_path, 20, 60, -1, code=64).stderr
     assert "image 1200;" in start(SOURCE_FIRST, tmp_path, 20, 60, -1, "new").stdout
 
 
 def test_a_finished_reader_goes_on_only_with_more_steps(tmp_path: Path) -> None:
     start(SOURCE_FIRST, tmp_path, 10, 30, -1)
-    assert "have read last of" in start(SOURCE_FIRST, tmp_path, 20, 30, -1, code=64).stderr
-    start(SOURCE_FIRST, tmp_path, 20, 60, 32, code=75)
+    assert "has read results" in start(SOURCE_FIRST, tmp_path, 20, 30, -1, code=64).stderr
+    with declared(SBX_UPSTREAM="keep"):
+        start(SOURCE_FIRST, tmp_path, 20, 60, 32, code=75)
     for _ in range(2):
         assert "image 900;" in start(SOURCE_FIRST, tmp_path, 20, 60, -1).stdout
 

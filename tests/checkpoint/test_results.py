@@ -177,7 +177,7 @@ def test_a_finished_reader_is_refused_once_more_steps_have_replaced_its_array(
     for steps in "8", "8":
         start(program, tmp_path, steps)
     for steps in "10", "10":
-        assert "have read last of" in start(program, tmp_path, steps, code=64).stderr
+        assert "has read results" in start(program, tmp_path, steps, code=64).stderr
 
 
 def test_a_forward_run_that_reads_a_model_is_not_replaced_unseen(tmp_path: Path) -> None:
@@ -208,10 +208,10 @@ def test_a_forward_run_that_reads_a_model_is_not_replaced_unseen(tmp_path: Path)
             backward.keep("image", w, *where)"""
     start(program, tmp_path, "a", "b")
     start(program, tmp_path, "a", "b-")
-    assert "in its place" in start(program, tmp_path, "b+", code=64).stderr
+    assert "has read results" in start(program, tmp_path, "b+", code=64).stderr
     shutil.rmtree(tmp_path / "forwardb")
     start(program, tmp_path, "a-", "b-")
-    assert "in its place" in start(program, tmp_path, "b+", code=64).stderr
+    assert "has read results" in start(program, tmp_path, "b+", code=64).stderr
 
 
 def test_a_reader_is_refused_if_another_run_has_taken_its_inputs_place(tmp_path: Path) -> None:
@@ -230,7 +230,7 @@ def test_a_reader_is_refused_if_another_run_has_taken_its_inputs_place(tmp_path:
                          after_step=lambda n: frames.read(n - 1))"""
     start(program, tmp_path, "old")
     start(program, tmp_path)
-    assert "in its place" in start(program, tmp_path, "new", code=64).stderr
+    assert "has read results" in start(program, tmp_path, "new", code=64).stderr
     start(program, tmp_path, "old")
 
 

@@ -27,6 +27,7 @@ def test_only_an_extension_repeats_the_steps(
 
 
 @pytest.mark.parametrize("route", ["memory", "series"])
+@declared(SBX_UPSTREAM="redo")
 def test_a_run_follows_an_earlier_one_that_this_release_has_stepped(
         route: str, tmp_path: Path) -> None:
     shutil.unpack_archive(HERE / "stages.tar.xz", tmp_path)

@@ -176,6 +176,7 @@ TEST(Readers, StartOverIfTheRunThatTheyReadHasANewStore) {
   double value = 1;
   const Field<double> frame{
       "frame", std::span(&value, 1), {3, 1, 1}, {{world_rank(), 0, 0}, {1, 1, 1}}};
+  setenv("SBX_UPSTREAM", "redo", 1);  // NOLINT(concurrency-mt-unsafe)
   for (const std::int64_t given_up : {std::int64_t{0}, kSteps}) {
     {
       Oscillators forward(in("forward", Compress::always));
@@ -190,6 +191,7 @@ TEST(Readers, StartOverIfTheRunThatTheyReadHasANewStore) {
     if (world_rank() == 0) std::filesystem::remove_all(folder.path / "forward");
     MPI_Barrier(MPI_COMM_WORLD);
   }
+  unsetenv("SBX_UPSTREAM");  // NOLINT(concurrency-mt-unsafe)
 }
 
 TEST(Fields, ThatWereRoundedServeNoTighterBound) {

@@ -4,7 +4,7 @@ from pathlib import Path
 import pytest
 
 from tests.checkpoint import folders
-from tests.support.mpirun import needs_open_mpi
+from tests.support.mpirun import declared, needs_open_mpi
 
 pytestmark = needs_open_mpi
 # It follows the definitions of `item`, `body` and `result`.
@@ -192,4 +192,5 @@ def test_the_terms_of_a_shot_that_is_taken_again_count_once(tmp_path: Path) -> N
     program = SHOTS.replace("add(0)", "").replace(
         "steps=10,", "steps=10, checkpoint_every_s=600 * shot, checkpoint_every_steps=0,")
     assert terms(program, tmp_path, "0 6 12", 10, 3) == 13
-    assert terms(program, tmp_path, "0 4 8 12", 10, 10) == 20
+    with declared(SBX_UPSTREAM="keep"):
+        assert terms(program, tmp_path, "0 4 8 12", 10, 10) == 20

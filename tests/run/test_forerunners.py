@@ -2,7 +2,7 @@
 import shutil
 from pathlib import Path
 
-from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
+from tests.support.mpirun import PYTHON, declared, mpirun, needs_open_mpi
 
 pytestmark = needs_open_mpi
 # Each word is a forward run's folder and its source.
@@ -44,11 +44,14 @@ def migrate(out: Path, words: str, ranks: int = 2, code: int = 0) -> str:
     return result.stderr if code else result.stdout.strip()
 
 
-def test_only_the_same_problem_may_take_a_removed_inputs_place(tmp_path: Path) -> None:
+def test_a_run_in_a_removed_inputs_place_needs_a_word(tmp_path: Path) -> None:
     migrate(tmp_path, "late old:1")
     shutil.rmtree(tmp_path / "old")
-    assert migrate(tmp_path, "late scratch:1", ranks=3) == "100 0 0"
-    assert "another problem in its place" in migrate(tmp_path, "late new:4", code=64)
+    for shot, word, told in ("scratch:1", "keep", "100 0 0"), ("new:4", "redo", "400 0 10"):
+        assert "SBX_UPSTREAM=redo" in migrate(tmp_path, f"late {shot}", code=64)
+        with declared(SBX_UPSTREAM=word):
+            assert migrate(tmp_path, f"late {shot}", ranks=3) == told
+        assert migrate(tmp_path, f"late {shot}", ranks=3) == told
 
 
 def test_the_last_backward_run_does_not_stand_for_a_forward_run_that_is_gone(
@@ -100,7 +103,10 @@ def test_an_exact_rerun_keeps_no_faint_error_of_an_earlier_run(tmp_path: Path) -
 def test_an_image_follows_frames_that_were_read_before_its_run_was_made(tmp_path: Path) -> None:
     migrate(tmp_path, "early a:1 b:2")
     shutil.rmtree(tmp_path / "a")
-    assert migrate(tmp_path, "early a:1 b:2") == "200 0 0 0"
+    assert "SBX_UPSTREAM=keep" in migrate(tmp_path, "early a:1 b:2", code=64)
+    with declared(SBX_UPSTREAM="keep"):
+        assert migrate(tmp_path, "early a:1 b:2") == "200 0 0 0"
     for folder in "a", "b":
         shutil.rmtree(tmp_path / folder)
-    assert migrate(tmp_path, "early a:1 b:3") == "300 0 0 10"
+    with declared(SBX_UPSTREAM="redo"):
+        assert migrate(tmp_path, "early a:1 b:3") == "300 0 0 10"

@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
+from tests.support.mpirun import PYTHON, declared, mpirun, needs_open_mpi
 
 pytestmark = needs_open_mpi
 PROGRAM = """if True:
@@ -86,6 +86,7 @@ def test_zeros_do_not_show_that_a_shot_may_be_put_in_front(habit: str, tmp_path:
     assert "clear them before begin" in survey(tmp_path, "2 1", habit, code=64)
 
 
+@declared(SBX_UPSTREAM="redo")
 def test_it_may_if_each_begins_with_a_cleared_buffer(tmp_path: Path) -> None:
     survey(tmp_path, "1", "fresh")
     assert survey(tmp_path, "2 1", "fresh") == "10"
@@ -239,6 +240,7 @@ def test_a_shot_is_opened_alone_if_no_shot_changes_its_bytes(tmp_path: Path) -> 
     assert images(tmp_path, "5", "untested", "constant") == "1"
 
 
+@declared(SBX_UPSTREAM="redo")
 def test_nor_do_such_bytes_lack_a_shot_that_is_put_in_front(tmp_path: Path) -> None:
     images(tmp_path, "5", "untested", "constant")
     assert images(tmp_path, "4 5 6", "untested", "constant") == "1"

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from tests.checkpoint.folders import PRELUDE, exported
-from tests.support.mpirun import PYTHON, Result, mpirun
+from tests.support.mpirun import PYTHON, Result, declared, mpirun
 
 # The step is not linear, and counts its calls. The words are NAME=VALUE settings.
 CLIENT = """
@@ -99,6 +99,7 @@ def test_under_a_fingerprint_a_step_may_replace_an_advance(
     assert exported(tmp_path, "out") == pytest.approx(plain(40), rel=1e-12)
 
 
+@declared(SBX_UPSTREAM="redo")
 def test_a_stage_whose_step_sums_an_earlier_result_is_not_left_stale(tmp_path: Path) -> None:
     stages = """
     image = np.zeros(u.shape)

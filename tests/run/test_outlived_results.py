@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from tests.checkpoint import folders
-from tests.support.mpirun import needs_open_mpi
+from tests.support.mpirun import declared, needs_open_mpi
 
 pytestmark = needs_open_mpi
 # The ranks swap halves of an array in each step, which may lose bits.
@@ -50,6 +50,7 @@ STAGES = """
 
 
 @pytest.mark.parametrize("route", ["file", "recall", "memory"])
+@declared(SBX_UPSTREAM="redo")
 def test_a_later_stage_follows_what_it_may_have_read(route: str, tmp_path: Path) -> None:
     last = told(STAGES, tmp_path / "job", f"{route} always 1")
     shutil.rmtree(tmp_path / "job/forward0")
@@ -59,11 +60,12 @@ def test_a_later_stage_follows_what_it_may_have_read(route: str, tmp_path: Path)
         assert (last := told(STAGES, tmp_path / "job", words)) == right
 
 
-def test_a_stage_that_may_start_over_for_ever_is_asked(
+def test_a_word_holds_for_later_starts(
         tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     told(STAGES, tmp_path, "file off 1")
     shutil.rmtree(tmp_path / "forward0")
-    image = told(STAGES, tmp_path, "file off 2")
+    with declared(SBX_UPSTREAM="redo"):
+        image = told(STAGES, tmp_path, "file off 2")
     shutil.rmtree(tmp_path / "forward0")
     refusal = folders.start(SWAP + STAGES + TELL, tmp_path, "file", "off", 3, code=64)
     assert "SBX_INDEPENDENT_RUNS=1" in refusal.stderr
@@ -101,6 +103,7 @@ STACK = """
     assert len(words) == 1 or np.allclose(image, 4 * fields)"""
 
 
+@declared(SBX_UPSTREAM="redo")
 def test_a_stack_follows_the_first_of_many_shots(tmp_path: Path) -> None:
     folders.start(SWAP + STACK, tmp_path, -1, *range(10))
     shutil.rmtree(tmp_path / "shot0")
@@ -111,7 +114,8 @@ def test_steps_survive_a_repeated_run_and_are_asked_for_another_or_none(tmp_path
     folders.start(SWAP + STACK, tmp_path, 3, 1)
     assert "run.independent()" in folders.start(SWAP + STACK, tmp_path, -1, 2, code=64).stderr
     shutil.rmtree(tmp_path / "shot1")
-    folders.start(SWAP + STACK, tmp_path, -1, 1)
+    with declared(SBX_UPSTREAM="keep"):
+        folders.start(SWAP + STACK, tmp_path, -1, 1)
     assert "has left out" in folders.start(SWAP + STACK, tmp_path, -1, code=64).stderr
 
 
@@ -122,8 +126,8 @@ def test_a_run_is_not_made_from_those_that_came_after_it(tmp_path: Path) -> None
             keep = (lambda n: run.keep("image", u * u, *where)) if seed == "1" else None
             run.solve(**swapping(run, u, int(seed)), after_step=keep)
             assert run.statistics().steps_given_up == 0"""
-    for seeds in "1 2", "2 3", "3 4", "4 3 2 1":
-        told(windows, tmp_path, seeds)
+    told(windows, tmp_path, "1 2 3 1")
+    folders.start(SWAP + windows, tmp_path, *"321", code=64)
 
 
 def test_the_final_field_may_replace_an_array_that_was_recalled(tmp_path: Path) -> None:
@@ -152,15 +156,6 @@ LAST_STAGE = """
 
 def given_up(program: str, root: Path, *words: object, machines: int = 2) -> int:
     return int(folders.start(program + LAST_STAGE, root, *words, machines=machines).stdout)
-
-
-def test_a_run_with_no_saves_and_no_test_steps_is_known_by_its_state(tmp_path: Path) -> None:
-    program = """
-    with sbx.exit_on_error(), open_run("first", 1, checkpoint_every_s=0) as run:
-        run.protect_field("u", u, *where)
-        run.no_test_steps()
-        run.solve(lambda n: np.add(u, int(words[0]), out=u))"""
-    assert [given_up(program, tmp_path, source) for source in (1, 1, 2)] == [0, 0, 2]
 
 
 def test_independent_teams_may_deal_their_shots_anew_on_other_ranks(tmp_path: Path) -> None:

@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.mpirun import BUILD, PYTHON, mpirun, needs_open_mpi, run
+from tests.support.mpirun import BUILD, PYTHON, declared, mpirun, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 SHOTS = """if True:
@@ -111,7 +111,9 @@ def test_a_stage_on_a_worker_thread_is_refused_if_a_shot_is_left_out(tmp_path: P
 
 def test_a_stage_on_a_worker_thread_starts_over_if_a_shot_is_added(tmp_path: Path) -> None:
     assert start(STAGE, tmp_path, "1") == "100"
-    assert start(STAGE, tmp_path, "1", "10") == "1100"
+    assert "SBX_UPSTREAM=redo" in start(STAGE, tmp_path, "1", "10", code=64)
+    with declared(SBX_UPSTREAM="redo"):
+        assert start(STAGE, tmp_path, "1", "10") == "1100"
 
 
 # Takes the order of two starts, as in a+b+a-b-, where + opens a shot and - ends it. Each shot has a

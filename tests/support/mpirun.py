@@ -37,14 +37,15 @@ def declared(**variables: str) -> Iterator[None]:
         yield
 
 
-def run(command: Command, code: int = 0) -> Result:
+def run(command: Command, code: int | None = 0) -> Result:
+    """With None, any exit code will do."""
     environment = {**os.environ, **MPI_ENVIRONMENT, "PYTHONPATH": str(BUILD / "python")}
     result = subprocess.run(command, env=environment, text=True, capture_output=True, timeout=300)
-    assert result.returncode == code, result.stdout + result.stderr
+    assert code in (None, result.returncode), result.stdout + result.stderr
     return result
 
 
-def mpirun(command: Command, machines: Sequence[int] = (2, 1), code: int = 0,
+def mpirun(command: Command, machines: Sequence[int] = (2, 1), code: int | None = 0,
            env: Mapping[str, str] = {}, first_env: Mapping[str, str] = {}) -> Result:
     """`machines` has the number of ranks on each. `first_env` is for the first machine alone."""
     parts: list[str | Path] = []

@@ -47,6 +47,7 @@ class Trial:
                        every_steps=pick((3, 10, 25)), copies=2 if self.launcher == "run" else 1)
         self.codes: list[int] = []
         self.worst = 0.0
+        self.word = ""  # For `SBX_UPSTREAM`, once a refusal has asked for it.
         self.log = self.folder / "log"
 
     def add_faults(self, count: int) -> None:
@@ -79,6 +80,7 @@ class Trial:
             process = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True,
                 env={**os.environ, **ENVIRONMENT, "SURVEY_FAULTS": str(faults),
+                     "SBX_UPSTREAM": self.word,
                      "PYTHONPATH": str(self.build / "python")})
             try:
                 self.codes.append(self.wait(process, start))
@@ -109,6 +111,9 @@ class Trial:
                 return True
             if code == 64 and may_refuse:
                 return False
+            if code == 64 and self.then == "tighter" and not self.word and "SBX_UPSTREAM" in output:
+                self.word = "redo"
+                continue
             if code in (64, 65, 66):
                 raise Failure("refused", said)
             # Plain mpirun restarts nothing. The launchers must get over every kill by themselves.

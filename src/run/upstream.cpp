@@ -1,0 +1,263 @@
+#include "run/upstream.hpp"
+
+#include <algorithm>
+#include <map>
+#include <random>
+#include <set>
+
+#include "base/process_wide.hpp"
+#include "record/nodes.hpp"
+#include "record/record.hpp"
+#include "store/format/serial.hpp"
+
+namespace sbx::run {
+namespace {
+
+/// A survey's manifests must not grow with its shots.
+constexpr std::size_t kListedIfIndependent = 64;
+/// A program may solve millions of small problems that save nothing.
+constexpr std::size_t kMostUnsavedOrigins = 4096;
+
+struct Runs {
+  std::set<Upstream*> unfinished;
+  std::vector<EndedRun> ended;  ///< In the order of their first ends.
+  UnsavedNoise noise;
+  std::set<std::uint64_t> unsaved_origins;
+  /// No other process has it, so the runs that save nothing are new to every later start.
+  UpstreamRun unsaved{.result = {.pass = {scramble(std::random_device()())}, .steps = 0}};
+};
+using Process = base::ProcessWide<Runs>;
+
+bool has_same_place(const UpstreamRun& a, const UpstreamRun& b) {
+  return a.store == b.store || (a.folder != 0 && a.folder == b.folder);
+}
+
+bool has_same_result(const UpstreamRun& old, const EndedRun& now) {
+  const ResultId& id = now.run.result;
+  return old.result.pass == id.pass && old.result.start == id.start &&
+         (old.result.steps ? old.result.steps == id.steps : now.format < kRecordFormat);
+}
+
+/// This start's runs, by all that can tie a listed one to them.
+class Index {
+ public:
+  explicit Index(const std::vector<EndedRun>& present) {
+    for (const EndedRun& now : present) {
+      by_pass_.emplace(now.run.result.pass.run, &now);
+      by_store_.emplace(now.run.store, &now);
+      if (now.run.folder != 0) by_folder_.emplace(now.run.folder, &now);
+    }
+  }
+
+  /// The run that has its result, or else its store or its folder. Null if there is none.
+  [[nodiscard]] const EndedRun* successor_of(const UpstreamRun& old) const {
+    const EndedRun* same = find(by_pass_, old.result.pass.run);
+    if (same != nullptr && has_same_result(old, *same)) return same;
+    const EndedRun* in_store = find(by_store_, old.store);
+    return in_store != nullptr ? in_store : find(by_folder_, old.folder);
+  }
+
+ private:
+  using Map = std::map<std::uint64_t, const EndedRun*>;
+  static const EndedRun* find(const Map& map, std::uint64_t key) {
+    const auto found = map.find(key);
+    return found != map.end() ? found->second : nullptr;
+  }
+  Map by_pass_;
+  Map by_store_;
+  Map by_folder_;
+};
+
+std::string name_of(const EndedRun& now) {
+  return now.run.store == 0   ? "a run that saves nothing"
+         : now.folder.empty() ? "a run with no folder"
+                              : now.folder;
+}
+
+void note_other_result(const UpstreamRun& old, const EndedRun& now, UpstreamChange& change) {
+  const ResultId& id = now.run.result;
+  const bool is_same_run = old.store != 0 && old.store == now.run.store;
+  const bool has_other_pass = id.pass.steps_given_up != old.result.pass.steps_given_up;
+  if (change.run.empty() || old.is_read) change.run = name_of(now);
+  change.has_other_result = true;
+  change.has_other_read |= old.is_read;
+  change.has_retaken_run |= is_same_run && (has_other_pass || old.result.steps == id.steps);
+  change.has_retaken_read |= is_same_run && has_other_pass && old.is_read;
+  change.has_only_grown &= is_same_run && !has_other_pass && old.result.steps < id.steps;
+}
+
+}  // namespace
+
+Upstream::Upstream(const comm::Communicator& comm, const std::filesystem::path& folder)
+    : comm_(&comm),
+      folder_(comm.broadcast(
+          folder.empty() ? ""
+                         : (std::filesystem::absolute(folder) / "").lexically_normal().string(),
+          0)) {
+  Process()->unfinished.insert(this);
+}
+
+Upstream::~Upstream() { Process()->unfinished.erase(this); }
+
+void Upstream::begin(std::uint64_t store, UpstreamRecord stored) {
+  store_ = store;
+  listed_ = std::move(stored);
+  gather(false);
+}
+
+bool Upstream::find_late() { return gather(true); }
+
+bool Upstream::gather(bool are_late) {
+  std::vector<EndedRun> own = Process()->ended;
+  // What has ended since this run first did is not upstream of it. But the run may have the place
+  // of an earlier one in its folder, so those that it lists still count.
+  const auto itself = std::ranges::find(own, store_, [](auto& one) { return one.run.store; });
+  const bool is_reopened = itself != own.end();
+  std::set<std::uint64_t> listed;
+  for (const UpstreamRun& one : listed_.runs) listed.insert(one.store);
+  const auto is_later = [&](const EndedRun& one) {
+    return one.run.store == store_ || !listed.contains(one.run.store);
+  };
+  own.erase(std::remove_if(itself, own.end(), is_later), own.end());
+  const std::uint64_t folder = digest_of_folder(folder_);
+  std::erase_if(own, [&](auto& one) { return folder != 0 && one.run.folder == folder; });
+  std::set<std::uint64_t> stores;
+  for (const EndedRun& one : present_) stores.insert(one.run.store);
+  const std::size_t known = present_.size();
+  // The ranks may have been in different teams. Each round adds one team's runs.
+  while (true) {
+    std::erase_if(own, [&](const EndedRun& one) { return stores.contains(one.run.store); });
+    std::array least{own.empty() ? comm_->size() : comm_->rank(), is_reopened ? 0 : 1};
+    comm_->start_all_reduce(std::span<int>(least), MPI_MIN).wait();
+    is_reopened_ = least[1] == 0;
+    if (least[0] == comm_->size()) return present_.size() > known;
+    auto bytes = checkpoint::to_bytes(own);
+    comm_->broadcast(bytes, least[0]);
+    for (EndedRun& one : checkpoint::from_bytes<std::vector<EndedRun>>(bytes, "earlier runs")) {
+      stores.insert(one.run.store);
+      one.run.may_be_absent = are_late;
+      present_.push_back(std::move(one));
+    }
+  }
+}
+
+UpstreamChange Upstream::compare() const {
+  UpstreamChange change{.is_reopened = is_reopened_,
+                        .has_other_ranks = listed_.job_ranks != comm::job_size()};
+  const Index index(present_);
+  std::set<const EndedRun*> known;
+  bool lacks_read_run = false;
+  bool lacks_unread_run = false;
+  for (const UpstreamRun& old : listed_.runs) {
+    const EndedRun* now = index.successor_of(old);
+    known.insert(now);
+    if (now != nullptr) {
+      if (!has_same_result(old, *now) && !(old.store == 0 && is_reopened_))
+        note_other_result(old, *now, change);
+    } else if (!old.may_be_absent) {
+      // A run that was read is not taken to have been dropped if the program skips it.
+      (old.is_read ? lacks_read_run : change.has_left_out_run) = true;
+      lacks_unread_run |= !old.is_read && old.store != 0;
+    }
+  }
+  for (const EndedRun& now : present_) {
+    if (known.contains(&now) || now.format <= listed_.unlisted_format) continue;
+    if (change.run.empty()) change.run = name_of(now);
+    change.has_added_run = true;
+    if (now.run.store == 0) continue;
+    change.has_retaken_run |= listed_.unlisted_format > 0 && now.run.result.pass.steps_given_up > 0;
+    change.has_other_read |= lacks_read_run;
+    change.has_swapped_run |= lacks_unread_run;
+  }
+  return change;
+}
+
+bool Upstream::has_unsaved_run() const {
+  return std::ranges::any_of(present_, [](const EndedRun& now) { return now.run.store == 0; });
+}
+
+bool Upstream::is_unsaved(std::uint64_t origin) {
+  return Process()->unsaved_origins.contains(origin);
+}
+
+double Upstream::take_unsaved_noise() {
+  if (!has_unsaved_run()) return 0;
+  const UnsavedNoise noise = Process()->noise;
+  const std::uint64_t digest = comm_->all_reduce(noise.digest, MPI_SUM);
+  const bool is_same = std::exchange(listed_.unsaved_noise, digest) == digest;
+  return is_same ? 0 : comm_->all_reduce(noise.tolerance, MPI_MAX);
+}
+
+void Upstream::adopt(bool waives) {
+  const Index index(present_);
+  std::vector<UpstreamRun> runs;
+  std::set<const EndedRun*> read;
+  for (UpstreamRun old : listed_.runs) {
+    const EndedRun* now = index.successor_of(old);
+    old.may_be_absent |= waives;
+    if (now == nullptr) runs.push_back(old);
+    if (old.is_read) read.insert(now);
+  }
+  for (const EndedRun& now : present_) runs.emplace_back(now.run).is_read = read.contains(&now);
+  listed_.runs = std::move(runs);
+  listed_.job_ranks = comm::job_size();
+}
+
+void Upstream::start_over() {
+  listed_ = {.unsaved_noise = listed_.unsaved_noise};
+  adopt(false);
+}
+
+UpstreamRecord Upstream::record(bool is_independent) const {
+  UpstreamRecord record = listed_;
+  auto& runs = record.runs;
+  const Process lock;
+  for (const UpstreamRun& one : read_) {
+    const auto listed = std::ranges::find(runs, one.store, &UpstreamRun::store);
+    (listed != runs.end() ? *listed : runs.emplace_back(one)).is_read = true;
+  }
+  if (is_independent && runs.size() > kListedIfIndependent &&
+      std::ranges::none_of(runs, &UpstreamRun::is_read))
+    runs.erase(runs.begin(), runs.end() - kListedIfIndependent);
+  return record;
+}
+
+void Upstream::note_read(const EndedRun& own) const {
+  const Process process;
+  const UpstreamRun& run = own.run.store != 0 ? own.run : process->unsaved;
+  for (Upstream* reader : process->unfinished) {
+    if (reader == this || reader->thread_ != std::this_thread::get_id() ||
+        std::ranges::count(reader->read_, run.store, &UpstreamRun::store) > 0)
+      continue;
+    int likeness = MPI_UNEQUAL;
+    MPI_Comm_compare(comm_->get(), reader->comm_->get(), &likeness);
+    if (likeness != MPI_UNEQUAL && (folder_.empty() || reader->folder_ != folder_))
+      reader->read_.push_back(run);
+  }
+}
+
+void Upstream::note_end(const EndedRun& own) {
+  const Process process;
+  process->unfinished.erase(this);
+  auto& ended = process->ended;
+  const auto place = std::ranges::find_if(
+      ended, [&](const EndedRun& one) { return has_same_place(one.run, own.run); });
+  (place != ended.end() ? *place : ended.emplace_back()) = own;
+}
+
+void Upstream::note_unsaved_end(std::uint64_t origin, const UnsavedNoise& noise) {
+  if (std::exchange(has_ended_, true)) return;
+  EndedRun all{.format = kRecordFormat};
+  {
+    const Process process;
+    ++process->unsaved.result.steps.value();
+    all.run = process->unsaved;
+    process->noise = {std::max(process->noise.tolerance, noise.tolerance),
+                      process->noise.digest + noise.digest};
+    if (process->unsaved_origins.size() < kMostUnsavedOrigins)
+      process->unsaved_origins.insert(origin);
+  }
+  note_end(all);
+}
+
+}  // namespace sbx::run

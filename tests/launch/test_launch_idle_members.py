@@ -7,7 +7,7 @@ import pytest
 
 from tests.checkpoint.folders import fill_disks
 from tests.launch.nodes import PATIENCE_S, SBX
-from tests.support.mpirun import BUILD, PYTHON, needs_open_mpi
+from tests.support.mpirun import BUILD, PYTHON, declared, needs_open_mpi
 
 pytestmark = needs_open_mpi
 # Takes the folder and the last step, and must begin ten steps before that.
@@ -35,6 +35,7 @@ def run_job(root: Path, ranks: int, *words: str) -> None:
 
 
 @pytest.mark.parametrize("folder", ["first", "new"])
+@declared(SBX_FOLDER="moved")
 def test_a_run_resumes_on_fewer_ranks_than_it_has_holders(tmp_path: Path, folder: str) -> None:
     run_job(tmp_path, 6, "first", "10")
     run_job(tmp_path, 2, folder, "20")

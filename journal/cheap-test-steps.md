@@ -6,7 +6,7 @@ Written by a model. The code is in `src/verify` (`energy/step_sum`, `looks`, `re
 
 On [128 machines](128-machines-with-0-7.md) a run of 400 steps took 437 s, of which plain steps were 120. A save held them for 7 to 9 s, and a look for 11 to 15. On 480 machines those were 18 and 34 s, and the first start's checks 265 s.
 
-I logged each call of the solver on rank 0, with its bytes, its callers and the collectives before it. The job was `bench.scaling box 2 2 2 --shots signed` by `"fft"`, on 8 ranks that each count as a machine.
+I logged each call of the solver on rank 0, with its bytes, its callers and the collectives before it. The job was `bench.scaling box 2 2 2 --shots signed` on 8 ranks that each count as a machine. The first log was by `"transposes"`, whose test steps have the bytes of those by `"fft"` to 2%.
 A step by whole blocks sends 11,200 kB there, and a plain one about 300. The host had a load of 30 to 110, so the tables give bytes and counts.
 
 ## Each change, and why it detects no less
@@ -14,13 +14,13 @@ A step by whole blocks sends 11,200 kB there, and a plain one about 300. The hos
 | Change | Gain by itself | Why it is sound |
 | --- | --- | --- |
 | No test step is capped | A blocking sum less in each, which was a quarter of such a step on 128 and on 480 machines | The cap is a promise about real blocks. Only checks between real steps had it, by oversight |
-| The codec makes priced noise in a sum's test steps | 1,800 to 2,100 kB a step fell to 440 to 700. Plain plans and double gain too, which I did not measure | The limit is unchanged, and noise only raises the leftover. It is at most 0.14% of the budget, and no more than the summed steps' own. A sum that fails is taken again exactly |
+| The codec makes priced noise in a sum's test steps | 1,800 to 2,100 kB a step fell to 440 to 700. In double, such a step sends a twentieth of whole blocks. Plain plans were not measured | The limit is unchanged, and noise only raises the leftover. It is at most 0.14% of the budget, and no more than the summed steps' own. A sum that fails is taken again exactly |
 | A comparison's edge modes keep about 6 bits | 1,832 kB to 166 | See below |
 | Its probe is copied from a table, and its digest is one hash of the bytes | Those two passes were half of its CPU time | Each line starts at a place of its own in the table, so no two boxes are alike |
 | A save with no body compares by the star too | One step in place of three local ones | A real step sees more than local ones do |
 | A stride goes by the last sums' length, not by four times that | At a save in 100 steps, 2 or 3 test steps in place of 3 or 4 | |
 | A look goes by the star where a bound allows | 14,500 kB to 5,300, and no step that talks to all peers | See below |
-| An operator skips inputs that are all 0, in a step from rest | 64 lone sources: 3.5 s of CPU to 1.2. Five steps of zeros by whole blocks are gone, each of which took 5 s on 480 machines | The result is 0 by either route. All ranks agree on that by one sum, unless the step is local |
+| An operator skips inputs that are all 0, in a step from rest | On 128 machines, 64 lone sources fell from 19 s to 6.6. Five or six uses of whole blocks of zeros are gone, of which the first took 5 s on 480 machines | The result is 0 by either route. All ranks agree on that by one sum, unless the step is local |
 | `sbx-wave` holds no mean in a step in which only a wavelet fires | 64 sums over all ranks, or 18 s on 480 machines | Nothing has drifted in a state at rest |
 | A warm restart takes one full local step in place of three | Two steps of about 1 s on 480 machines | A real step has just answered the first one's probe. The last is from rest, and skips its zeros |
 | The energy after a step from rest skips zeros too | Seven uses of the star, for a leapfrog | The same |
@@ -62,7 +62,7 @@ The bound takes the operator's input to be spread as the state is. A weight that
 | By lines, for every operator | k was 9,000 to 22, and two looks of four took whole blocks |
 | Adding the transform's round-off inside the star | Not built. It needs a sum for each plane, and a constant for each kind of pass |
 
-**No restart brings a look forward.** We had thought so, since one came ten steps after each. That was the look at the loudest step, 108, and both runs had gone back to the save near step 100.
+**No restart brings a look forward.** We had thought so, since one came ten steps after each. That was the look at the loudest step, 108, and both runs had gone back to the save near step 100. A later run went back to step 200, and had none.
 
 ## On 128 machines
 
@@ -84,6 +84,10 @@ It needs no field in the record, so it holds for a resumed store of 0.6 too. A c
 
 **Strides beside a sponge were not built.** They need the least share that any error keeps in a step, and a probe gives only the mean. Summing the receivers' samples would protect the traces, but not the state within a stride.
 
+## A mistake
+
+The sum's noise first looked up the stored costs in every check. A resume with compression off plans no star, and ended with an exception. An accuracy test showed that, half an hour after it had landed.
+
 ## A margin that was too thin
 
 A sound sum left 0.045 of the budget, where 0.052 brings every step again by whole blocks. The three roundings of the states add 2.5 shares, and a stride may multiply their energy by 4, but the room was 8 shares.
@@ -102,7 +106,7 @@ On the rig, `bench.scaling box 2 2 1` took 400 steps on four pinned cores, as fo
 | The longest step | 1.07; 0.90 | 0.42; 0.42 |
 | The 99th percentile, which is a save or a look in so short a run | 0.51; 0.50 | 0.29; 0.30 |
 
-So a save is about 13 plain steps there, where it was 22.
+With the end's tests as half a save, one is about 12 plain steps there, where it was 19.
 
 These are rank 0's CPU time in plain steps, with a save in 20 steps and so with no stride. They are from before the quick probe.
 
@@ -110,7 +114,7 @@ These are rank 0's CPU time in plain steps, with a save in 20 steps and so with 
 | --- | --- | --- |
 | Coding the piece | 5.0 | The codec. Coding it during later steps' waits gains nothing on the busiest machine, which has none, and sets the step |
 | The sum: a test step for each state of a stride, the energy, and its passes | 3.7 | Only the solver knows the energy. One test step for a whole stride would need the step's power |
-| The comparison | 3.2, now about 2 | A restart forgets an edit, so each save needs it |
+| The comparison | 3.2, and by estimate 2 now | A restart forgets an edit, so each save needs it |
 
 One trial for both tests would spare 0.9, mostly the page faults of a second copy. Real steps cannot serve as the test, since the sum's step would have to ride on the real state, and stay in it.
 So **the target of 4 is missed,** and cannot be met while coding alone takes 5.

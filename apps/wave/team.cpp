@@ -23,19 +23,26 @@ namespace {
 constexpr int kGatherTag = 1;
 constexpr int kSwapTag = 2;
 constexpr int kGreetingTag = 3;
+constexpr int kFailureTag = 4;
 
-/// MPI's non-blocking collectives pass along a binomial tree. A first message may take seconds on a
-/// large network, so its links come up together here, and not level by level.
+/// Of the binomial tree, along which MPI's non-blocking collectives pass too.
+int parent_of(int rank) { return rank & (rank - 1); }
+
+std::vector<int> children_of(int rank, int size) {
+  std::vector<int> children;
+  for (int reach = 1; (rank & reach) == 0 && rank + reach < size; reach *= 2)
+    children.push_back(rank + reach);
+  return children;
+}
+
+/// A first message may take seconds on a large network, so that tree's links come up together here,
+/// and not level by level.
 void greet(int rank, int size, MPI_Comm comm) {
   std::vector<MPI_Request> requests;
-  for (int reach = 1; reach < size; reach *= 2) {
-    if ((rank & reach) != 0) {
-      MPI_Isend(nullptr, 0, MPI_BYTE, rank - reach, kGreetingTag, comm, &requests.emplace_back());
-      break;
-    }
-    if (rank + reach >= size) continue;
-    MPI_Irecv(nullptr, 0, MPI_BYTE, rank + reach, kGreetingTag, comm, &requests.emplace_back());
-  }
+  if (rank > 0)
+    MPI_Isend(nullptr, 0, MPI_BYTE, parent_of(rank), kGreetingTag, comm, &requests.emplace_back());
+  for (const int child : children_of(rank, size))
+    MPI_Irecv(nullptr, 0, MPI_BYTE, child, kGreetingTag, comm, &requests.emplace_back());
   MPI_Waitall(static_cast<int>(requests.size()), requests.data(), MPI_STATUSES_IGNORE);
 }
 
@@ -56,17 +63,31 @@ void append_received(std::vector<T>& values, int from, MPI_Comm comm) {
   MPI_Recv(values.data() + before, bytes, MPI_BYTE, from, kGatherTag, comm, MPI_STATUS_IGNORE);
 }
 
-/// Whether every rank calls this within `patience`.
-bool all_arrive(MPI_Comm comm, std::chrono::duration<double> patience) {
-  MPI_Request request = MPI_REQUEST_NULL;
-  MPI_Ibarrier(comm, &request);
+/// Whether every rank calls this within `patience`. Others may be in a collective, so it is none.
+bool all_arrive(int rank, int size, MPI_Comm comm, std::chrono::duration<double> patience) {
   const auto deadline = std::chrono::steady_clock::now() + patience;
-  for (int done = 0; std::chrono::steady_clock::now() < deadline;) {
-    MPI_Test(&request, &done, MPI_STATUS_IGNORE);
-    if (done != 0) return true;
-    std::this_thread::sleep_for(std::chrono::microseconds(200));
-  }
-  return false;
+  const auto hears_from = [&](int peer) {
+    for (int found = 0; std::chrono::steady_clock::now() < deadline;) {
+      MPI_Iprobe(peer, kFailureTag, comm, &found, MPI_STATUS_IGNORE);
+      if (found != 0) {
+        MPI_Recv(nullptr, 0, MPI_BYTE, peer, kFailureTag, comm, MPI_STATUS_IGNORE);
+        return true;
+      }
+      std::this_thread::sleep_for(std::chrono::microseconds(200));
+    }
+    return false;
+  };
+  const auto tell = [&](int peer) {
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Isend(nullptr, 0, MPI_BYTE, peer, kFailureTag, comm, &request);
+    MPI_Request_free(&request);
+  };
+  const std::vector<int> children = children_of(rank, size);
+  if (!std::ranges::all_of(children, hears_from)) return false;
+  if (rank > 0) tell(parent_of(rank));
+  if (rank > 0 && !hears_from(parent_of(rank))) return false;
+  std::ranges::for_each(children, tell);
+  return true;
 }
 
 /// Thousands of ranks may wait their turn, and must leave the cores to those whose turn it is.
@@ -112,9 +133,6 @@ Team::Team(int& argc, char**& argv) {
   MPI_Comm_rank(comm_, &rank_);
   MPI_Comm_size(comm_, &size_);
   greet(rank_, size_, comm_);
-  MPI_Request request = MPI_REQUEST_NULL;
-  MPI_Comm_idup(comm_, &failures_, &request);
-  MPI_Wait(&request, MPI_STATUS_IGNORE);
 }
 
 const sbx::Collectives& Team::ranks() const {
@@ -122,10 +140,7 @@ const sbx::Collectives& Team::ranks() const {
   return *ranks_;
 }
 
-Team::~Team() {
-  MPI_Comm_free(&failures_);
-  MPI_Finalize();
-}
+Team::~Team() { MPI_Finalize(); }
 
 const std::vector<int>& Team::machines() const {
   if (machines_.empty()) machines_ = sbx::machine_of_each_rank(comm_);
@@ -283,14 +298,14 @@ void Team::fail(const sbx::Error& error) const {
   sbx::note_exit(error.exit());
   // Higher ranks wait longer, so that the first abort usually silences the rest.
   const std::chrono::duration<double> patience(1.5 + 0.25 * std::log2(1 + rank_));
-  if (!all_arrive(failures_, patience)) {
+  if (!all_arrive(rank_, size_, comm_, patience)) {
     fmt::print(stderr, "sbx-wave: rank {}: {}\n", rank_, error.what());
     MPI_Abort(comm_, code);
   }
   if (is_root()) fmt::print(stderr, "sbx-wave: {}\n", error.what());
   std::fflush(nullptr);
   // No rank ends before the message is out. Exchanges may be in flight, so nothing is destroyed.
-  MPI_Barrier(failures_);
+  all_arrive(rank_, size_, comm_, std::chrono::hours(1));
 #ifdef MPICH_VERSION
   // Its mpirun drops the ranks' own codes once it has passed a signal on.
   sbx::end_job(error.exit());

@@ -78,7 +78,6 @@ class Team {
   [[nodiscard]] const sbx::Collectives& ranks() const;
 
   MPI_Comm comm_ = MPI_COMM_WORLD;
-  MPI_Comm failures_ = MPI_COMM_NULL;
   int rank_ = 0;
   int size_ = 0;
   mutable std::optional<sbx::Collectives> ranks_;

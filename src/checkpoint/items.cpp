@@ -528,11 +528,13 @@ double Items::least_bound(const comm::Communicator& comm, const std::string& nam
   for (std::size_t i = 0; i < items_.size(); ++i) {
     if (wants_.items[i].name == name) visit_dense(measure, items_[i]);
   }
-  comm.start_all_reduce(std::span<double>(squares), MPI_SUM).wait();
-  largest = comm.all_reduce(largest, MPI_MAX);
+  int any_norm = static_cast<int>(norm);
+  comm::Reduction::together({comm.start_all_reduce(std::span<double>(squares), MPI_SUM),
+                             comm.start_all_reduce(std::span(&largest, 1), MPI_MAX),
+                             comm.start_all_reduce(std::span(&any_norm, 1), MPI_MAX)});
   const double error = std::sqrt(squares[0]);
   const double share = error > 0 ? error / (std::sqrt(squares[1]) + error) : 0;
-  switch (static_cast<Norm>(comm.all_reduce(static_cast<int>(norm), MPI_MAX))) {
+  switch (static_cast<Norm>(any_norm)) {
     case Norm::absolute:
       return max_error;
     case Norm::relative:

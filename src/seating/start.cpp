@@ -7,9 +7,11 @@
 #include <mutex>
 
 #include "base/checksum.hpp"
+#include "base/environment.hpp"
 #include "base/serial.hpp"
 #include "base/stopwatch.hpp"
 #include "comm/machines.hpp"
+#include "pulse/launch_variables.hpp"
 #include "pulse/pulse.hpp"
 #include "seating/choice.hpp"
 #include "seating/speed_test.hpp"
@@ -98,9 +100,16 @@ Notes plan_start(const comm::Communicator& comm, std::span<const int> machine_of
   std::vector<std::uint64_t> names(even.place.size());
   const std::string name = comm::machine_name();
   names[own] = base::checksum(std::as_bytes(std::span(name)));
-  comm.start_all_reduce(std::span(names), MPI_BOR).wait();
-  if (start != Start::restart ||
-      !std::ranges::equal(names, notes.machines, {}, {}, &KnownMachine::name)) {
+  int follows_loss = base::environment_text(pulse::kSameLinksVariable) == "1" ? 1 : 0;
+  comm::Reduction::together({comm.start_all_reduce(std::span(names), MPI_BOR),
+                             comm.start_all_reduce(std::span(&follows_loss, 1), MPI_MIN)});
+  if (start == Start::restart && follows_loss > 0 && !notes.machines.empty()) {
+    // A test would hold the whole job for a second, and hardly predicts a spare's steps.
+    std::vector<double> tested_s(notes.machines.size());
+    std::ranges::transform(notes.machines, tested_s.begin(), &KnownMachine::tested_s);
+    take_test(notes, names, std::vector(names.size(), median(tested_s)), true);
+  } else if (start != Start::restart ||
+             !std::ranges::equal(names, notes.machines, {}, {}, &KnownMachine::name)) {
     std::vector<double> tested_s =
         test_speeds(comm, machine_of_rank, start == Start::restart ? kShortestTest_s : test_s);
     const double usual_s = median(tested_s);

@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <cstdio>
 #include <fstream>
@@ -171,8 +172,11 @@ RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
   // Within one start, only a script gives the command again.
   const auto head = fmt::format("{}\n{}\n", command, variable("SBX_JOB_START"));
   const bool has_finished = copy == kFinished || has_note(note_of(command, kFinished));
-  const bool is_scripts = team.max(has_finished || copy.starts_with(head) ? 1 : 0) > 0;
-  auto holder = static_cast<int>(team.max(copy.empty() || is_scripts ? -1 : team.rank()));
+  std::array most{has_finished || copy.starts_with(head) ? 1.0 : 0.0,
+                  copy.empty() ? -1.0 : team.rank()};
+  team.max_each(most);
+  const bool is_scripts = most[0] > 0;
+  auto holder = is_scripts ? -1 : static_cast<int>(most[1]);
 
   std::string packed;
   std::vector<std::string> files;

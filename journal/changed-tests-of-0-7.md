@@ -120,3 +120,12 @@ About 75 tests that move, copy or rename a folder, or unpack an old release's st
 | `a_run_is_not_made_from_those_that_came_after_it` | It holds within a start. Another order in a later start is refused |
 | `record_test` | The fields of deleted features are skipped. Every format is now also checked after it has been written as 15 |
 | Five known issues | `windows_read_backward_can_never_go_on`, `added_shot_missed_after_a_recall`, `rising_reader_lacks_erased_frames` and `untested_shots_start_over` are tests in `test_grown_jobs`. `last_digits_with_no_folder_refused` is the stated rule for a run that saves nothing |
+
+## Collectives on a tree
+
+| Test | Change and reason |
+| --- | --- |
+| `Broadcast.ThatIsDamagedThrows`, `Reduction.ThatIsDamagedOnOneRankThrowsOnAll` | They damaged MPI's collectives, which blocking ones no longer use. They now damage each rank's messages in turn, in a header, a short text and a long one. A root whose own result is whole does not throw. The background reduction keeps the old assertion |
+| `ACollectiveThatAHookCutsShortTouchesNothingOfTheCaller` | It now holds for background sums alone. One that blocks does not go on after the exception, so a late rank waits for the news of the error. A new test has that case |
+| `ExactSum.NoticesAFlippedBitInAnyWord` | Deleted with sbx-wave's own seal. That sum is now one of the library's, which the first row tests |
+| `collectives_test`, `test_growth` | They count the tree's collectives too, within the old limits |

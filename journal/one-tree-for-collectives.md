@@ -32,3 +32,20 @@ A collective that blocks is now messages along a tree whose inner nodes are the 
 | All communicators borrow one duplicate | MPI matches background collectives by their order. After an error, the exchange's and the saver's could be begun in different orders |
 | Duplicates made ahead in the background | Each must be begun by all ranks, with the same deadlock |
 | A tree by ranks alone, such as 4 x 32 x 32 | It needs no list of machines, but 4,096 ranks on 480 machines fit no such groups. The price of the chosen one is that a sum of reals rounds by the machines' grouping, as the step's sum did already |
+
+## What it gained
+
+Each run on separate machines is a single one, on another set of machines and with other changes of the same day. None isolates the tree.
+
+| A restart | Before | After |
+| --- | --- | --- |
+| Collectives, by a shim on rank 0 of 16 | 362 | 279, of which about 215 are round trips |
+| Of these, MPI's own | All | 23 |
+| From a destroyed machine to the next step, on 128 machines | 27 s | 22 s |
+| A round there, from short stretches of the profile | 30 to 100 ms | About 25 ms |
+
+I expected 10 ms. The least round trip between two of those machines is 1.5 ms, so the hops are 3 ms of it. I take the rest for the wait for whichever of 128 virtual machines has just lost its core, but did not measure that. If so, no shape of tree helps, and only the count does.
+
+## What it broke
+
+A rank that hung before the first `Run` was no longer noticed with a stall timeout of 3 s, and after 46 s with one of 20. The launcher knew a waiting rank by its spinning. Ranks that nap take so few ticks that they passed for sleeping and waking in turn, and each new wait counted as progress. It now reads from their pulse that they wait, and takes 5 and 25 s.

@@ -77,3 +77,38 @@ So I estimate about 25 s for a recovery there, where the target is 12.
 - Twelve plans take three each: the agreement, the relay and the census. They could be made side by side.
 - Eleven communicators are made, and each takes MPI several sums. Five serve only collectives, and could borrow their parent.
 - A tree by machines, 8 to 16 wide, would have under half of the hops in every sum, also those of the steps. It needs separate machines to be judged.
+
+## At 4,096 ranks
+
+The first run on 480 one-core machines took about 90 s from a loss to the next step. Eight or nine ranks shared each core, so whatever every rank did cost nine times over. Samples of two ranks' stacks showed these, none of which a small job shows.
+The seconds are what each cost in that profile. The fixes were not timed one by one at that size.
+
+| Cause | s | Now |
+| --- | --- | --- |
+| Every rank summed the stencils of all 16,384 sources, and sent each tap | 7.1 | The owner of a source sums it, to the same bits |
+| Every rank parsed those sources as TOML, while the others spun in MPI | About 8 | Rank 0 parses them, and the others nap |
+| `MPI_Group_translate_ranks` searches the group for each rank | About 4 | A duplicate has its parent's group, so no call is needed |
+| Two windows gathered a size and an id from all ranks | 2.7 | Only the mates talk |
+| The test of the archives gathered a name and a word from each rank | 1.7 | One name for each machine, and words only from those with doubts |
+| Rank 0 sent each manifest to over 30 machines | Part of 5.8 | A request of over 32 kB takes a binomial tree. That helps each save too |
+| Eight idle ranks took 30% of a core by polling, while one worked | | Their naps grow in a collective |
+| Duplicates of communicators, and lists of machines | About 4 | [Most are borrowed](one-tree-for-collectives.md) |
+
+A run on 128 machines then took 22 s: noticing 5.7, the launch 3.5, the speed test 0.9, plans 2.7, the restore 4.5, checks 3.4, and the step. These came after it, and have not run on separate machines:
+
+- After a loss, the machines are not timed again. Only the spare's figure was used, at the power 0.25.
+- The ranks load the checkpoint while its copies are mended. Each is a chain of rounds.
+- A node passes the news of a round on before its ranks have died. By the code, each hop waited for that.
+- sbx-wave makes no communicator of its own.
+
+### What stands in the way of 12 s
+
+With no network delay at all, four machines of eight ranks and 8.5 million cells took 13.5 and 14.3 s. That is 5.2 to notice, and 8 to 9 of one core: a third of it test steps, a tenth page faults, and no function over 5%.
+So the target needs a restart that takes no test step, or ranks that outlive a loss.
+
+| Option | Why not |
+| --- | --- |
+| A shorter silence than 5 s | It gains 2.5 s at a loss. A false alarm costs a whole restart, and on 480 machines all links were once silent for 6 s |
+| Start the next ranks at the first suspicion, and keep the old ones until the vote | It would hide the launch and the plans, about 3.5 s. It needs twice the memory and a second kind of view. Not built |
+| 60 collectives | The 215 round trips lie in some 110 places. The 12 plans have 32, and no other group has over 15. Ten rounds are a quarter of a second |
+| The nodes mend the lost pieces onto the spare | It would save the spare's fetch, 0.8 s by its bytes, but one disk would then pace the mending. Not built |

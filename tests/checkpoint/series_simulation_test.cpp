@@ -104,6 +104,14 @@ TEST(SeriesSimulation, ASavedFrameOutlastsAbsentAndDamagedHolders) {
   EXPECT_GT(jobs_that_lacked_frames, 0);
 }
 
+// In the first, the later branch cannot be read. In the others, the last copy is damaged.
+TEST(SeriesSimulation, NoStartTakesUpABranchWhoseFramesALaterOneMayHaveDeleted) {
+  for (const int seed : {29, 517, 739}) {
+    Comings history(seed);
+    EXPECT_EQ(verdict(history.schedule, [&] { history.run(); }), "") << "seed " << seed;
+  }
+}
+
 TEST(SeriesSimulation, ARunDoesNotEndWellWhileTwoPartnersAreAwayAndDoesOnceTheyAreBack) {
   Schedule schedule(1, 6, 0);
   give_growing_series(schedule);

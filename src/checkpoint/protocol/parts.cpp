@@ -76,6 +76,32 @@ Task<bool> Parts::are_all_there(const Manifest& manifest, const Lookup& files) {
   co_return true;
 }
 
+Task<bool> Parts::can_read_own(const Manifest& manifest, const Manifest& other,
+                               const Lookup& files) {
+  std::set<SetId> skipped = co_await find_erased(manifest, files);
+  for (const auto& part : other.parts()) skipped.insert(part.set);
+  const auto parts = manifest.parts();
+  for (const auto& part : parts) {
+    if (skipped.contains(part.set)) continue;
+    const auto held = std::ranges::find(manifest.sets, part.set, &PieceSet::id);
+    PieceSet set;
+    if (held != manifest.sets.end()) {
+      set = *held;
+    } else {
+      auto fetch = fetch_list(part.set, files.sources_of_list(part.set));
+      auto listed = co_await fetch;
+      if (!listed) co_return false;
+      set = std::move(listed->set);
+    }
+    std::vector<Need> needs = needs_of(set);
+    for (const Need& need : needs) need.holders() = files.machines_with({set.id, need.rank});
+    co_await cluster_->check(needs);
+    const std::vector<Need> unreadable = co_await cluster_->remove_unreadable(needs);
+    if (!unreadable.empty()) co_return false;
+  }
+  co_return true;
+}
+
 Task<> Parts::restore(Manifest& manifest, const Lookup& files) {
   const std::set<SetId> erased = co_await find_erased(manifest, files);
   manifest.discard_inline_parts(erased);

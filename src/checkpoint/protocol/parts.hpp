@@ -22,6 +22,8 @@ class Parts {
   Task<> restore(Manifest& manifest, const Lookup& files);
   /// Whether every part has its list, and a file of each piece.
   Task<bool> are_all_there(const Manifest& manifest, const Lookup& files);
+  /// Whether each piece can be read of the parts that `manifest` lists and `other` does not.
+  Task<bool> can_read_own(const Manifest& manifest, const Manifest& other, const Lookup& files);
   /// Those that `parent` lists and `child` does not, as far as their lists can be read.
   Task<std::vector<PieceSet>> only_of(const Manifest& parent, const Manifest& child,
                                       const Lookup& files);

@@ -128,4 +128,4 @@ About 75 tests that move, copy or rename a folder, or unpack an old release's st
 | `Broadcast.ThatIsDamagedThrows`, `Reduction.ThatIsDamagedOnOneRankThrowsOnAll` | They damaged MPI's collectives, which blocking ones no longer use. They now damage each rank's messages in turn, in a header, a short text and a long one. A root whose own result is whole does not throw. The background reduction keeps the old assertion |
 | `ACollectiveThatAHookCutsShortTouchesNothingOfTheCaller` | It now holds for background sums alone. One that blocks does not go on after the exception, so a late rank waits for the news of the error. A new test has that case |
 | `ExactSum.NoticesAFlippedBitInAnyWord` | Deleted with sbx-wave's own seal. That sum is now one of the library's, which the first row tests |
-| `collectives_test`, `test_growth` | They count the tree's collectives too, within the old limits |
+| `collectives_test`, `test_growth` | They count the tree's collectives too, within the old upper limits. A plan that times the link must show over 15, and not 20: it now takes as few as 20, and one that does not may take 10 |

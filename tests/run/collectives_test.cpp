@@ -118,11 +118,11 @@ TEST(Collectives, TimeTheLinkAgainOnlyIfItMayHaveCausedTheRestart) {
     const auto plan = run.plan<float>(layout);
     return collectives;
   };
-  EXPECT_GT(of_a_plan("0"), 20);
-  EXPECT_GT(of_a_plan("0"), 20);
+  EXPECT_GT(of_a_plan("0"), 15);
+  EXPECT_GT(of_a_plan("0"), 15);
   EXPECT_LE(of_a_plan("1"), 10);
   // This stands for a later shot of the same start.
-  EXPECT_GT(of_a_plan("1"), 20);
+  EXPECT_GT(of_a_plan("1"), 15);
 }
 
 TEST(Collectives, DoNotGrowWithTheStepsOfTheSources) {

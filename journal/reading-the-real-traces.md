@@ -93,6 +93,8 @@ It added white round-off to every array. In a C-PML's memory, which is next to 0
 | **That, and none in a pinned value that is 0** | **128** |
 | None at all, for comparison | 64 |
 
+At the default size, 1,200 real steps now take 2,651 test steps, or 2.2 for each: 1,546 for the verdict, and about 500 for the audit. The aim of 1.5 is missed. The twin alone needs 1.25, [and a shorter one lost](searching-the-twin.md#a-short-twin-which-lost).
+
 A value that is 0, and that no step reaches, has the same bits in both runs. A memory rounds by its own size. So nothing that a run could have is left out, and this is how the twin has always made its round-off.
 An array with no energy that the steps fill gets at least what it got before, unless its unit had made that far too much.
 
@@ -100,7 +102,7 @@ The checks' listener also kicked the mean and the shortest wave, for 12 to 24 st
 
 ## Not built: one run of noise for the twin and the audit
 
-With that audit, one run for both would save a quarter of the run's steps, and only in a lone run: a later shot takes no twin.
+With that audit, one run for both would save 0.3 to 0.4 times the run's steps, and only in a lone run: a later shot takes no twin.
 
 | Option | Why not |
 | --- | --- |

@@ -25,11 +25,13 @@ With the budget spent, a rise of a fifth breaks the promise, and the draw is tha
 | Count a steady rise 64 times, as a rebound | Not built. [It failed sound runs with a CPML](search-for-wrong-answers.md) |
 | **A twin that has risen is followed by another, up to three.** Each must hold | 6 of 43, where the same seeds had 12. The rest hid behind the other modes' damping |
 | Three twins always | Not built. About 3% by those odds, for 2.8 more times the run's steps |
-| **And a run that foresees a twin spends a quarter of its budget** | **1 of 38** |
+| **And a run that foresees a twin spends a quarter of its budget** | **3 of 38,** at 1.02 to 1.43 tolerances |
 
 The second change costs one bit for each noisy value, in the real steps only. A mode must then grow 20 times as much to matter, so the search aims higher too. A fading field spends far less anyway, and pays nothing.
 
-My first test of a rise took the highest late eighth against the lowest early one. An energy that wobbles by a tenth then drew three times. It now compares three eighths with three or more, and allows for their wobble.
+My first test of a rise took the highest late eighth against the lowest early one. An energy that wobbles by a tenth then drew three times. It now compares three eighths with three or more, and allows for their wobble. The first test gave the 6 of 43, and 1 of those 38.
+
+With both changes and the next, 627 fresh runs of all four kinds had 147 over. Only the short twin below missed one.
 
 **This is not zero.** One draw of one mode is one random number, and only the step's transpose could find the mode itself. The manual gives the odds.
 

@@ -39,3 +39,8 @@ Plain plans are left alone, since their bytes rise faster.
 | Now | 1,155 | 1,101 | 5.2e-4 |
 
 Less noise detects nothing less. The limit's rule is the same, and it is no longer loosened.
+
+## What is left
+
+On a quiet host, with seed 9117 and three turns, the run took 40.2 s against 0.6's 81.5, and its overhead was 33 to 35%. The aim is 12%, on a far larger grid, which was not run.
+Of the 10 s, 5.8 are test steps, and 1.8 the nodes' first wait. That verdict took 2,563 steps, and another seed's audit 390. The balance's steps fall as the nodes rise.

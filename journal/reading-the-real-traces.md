@@ -96,6 +96,7 @@ It added white round-off to every array. In a C-PML's memory, which is next to 0
 At the default size, 1,200 real steps now take 2,651 test steps, or 2.2 for each: 1,546 for the verdict, and about 500 for the audit. The aim of 1.5 is missed. The twin alone needs 1.25, [and a shorter one lost](searching-the-twin.md#a-short-twin-which-lost).
 
 A value that is 0, and that no step reaches, has the same bits in both runs. A memory rounds by its own size. So nothing that a run could have is left out, and this is how the twin has always made its round-off.
+The short search had no miss in 118 more runs with this, of which 70 were over in their first pass, and the long one none in 52, with 19 over. Their sheets have no memories, so they show only that the rest is as it was.
 An array with no energy that the steps fill gets at least what it got before, unless its unit had made that far too much.
 
 The checks' listener also kicked the mean and the shortest wave, for 12 to 24 steps of each first start. Only a run that had moved to other boxes used that, beside the run of the noise, which shows both modes on any boxes. It is deleted.

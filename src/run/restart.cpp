@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/environment.hpp"
+#include "checkpoint/host/environment.hpp"
 #include "checkpoint/host/teams.hpp"
 #include "checkpoint/kept.hpp"
 #include "run/impl.hpp"
@@ -173,10 +174,10 @@ std::string Run::Impl::decide_restart(const checkpoint::Restored& restored,
       .is_sought = restored.is_sought};
   const run::UpstreamChange change = stored ? upstream_.compare() : run::UpstreamChange{};
   Particulars of{.incomparable = restored.is_sought ? checks_.why_incomparable(stored) : "",
-                 .output_steps = compare_output_steps(),
+                 .output_steps = steps_done() > 0 ? comm_.first_of(compare_output_steps()) : "",
                  .fingerprint_mends_output = !leeway.output.has_streams &&
                                              !leeway.output.changes_sums &&
-                                             depends_on_output(leeway.output),
+                                             leeway.output.has_sums && checkpoint::fingerprint_of(options_.checkpoint).empty(),
                  .run = change.run};
   if (stored && steps_done() > 0) {
     // Without a place, the record does not list the items that were empty.

@@ -72,19 +72,19 @@ def files(root: Path, pattern: str = "*/checkpoints/*/*") -> dict[Path, bytes]:
     return {path: path.read_bytes() for path in (root / "stores").glob(pattern) if path.is_file()}
 
 
-@pytest.mark.parametrize("how", ["new", "copied", "set aside"])
+@pytest.mark.parametrize("how", ["new", "copied", "set aside", "copied back"])
 def test_a_finished_run_stays_whole_when_another_folder_goes_on(tmp_path: Path, how: str) -> None:
-    go(tmp_path, "out" if how == "set aside" else "first", 10)
-    if how == "copied":
-        shutil.copytree(tmp_path / "first", tmp_path / "out")
-    if how == "set aside":
+    go(tmp_path, "first" if how in ("new", "copied") else "out", 10)
+    if was_moved := (tmp_path / "out").exists():
         (tmp_path / "out").rename(tmp_path / "first")
+    if how.startswith("copied"):
+        shutil.copytree(tmp_path / "first", tmp_path / "out")
     before = files(tmp_path)
     with declared(SBX_FOLDER="moved" if how == "new" else "copied"):
         assert [go(tmp_path, "out", steps) for steps in (20, 30)] == [10, 20]
     assert files(tmp_path) == before
     assert [exported(tmp_path, folder) for folder in ("first", "out")] == [10, 30]
-    with declared(SBX_FOLDER="moved" if how == "set aside" else ""):
+    with declared(SBX_FOLDER="moved" if was_moved else ""):
         assert go(tmp_path, "first", 15) == 10
     assert go(tmp_path, "out", 30) == 30
 

@@ -36,8 +36,10 @@ struct UpstreamRun {
   bool is_read = false;  ///< The steps have read its frames or kept arrays.
   /// It ended on another thread after the restore, or the user has let a start leave it out.
   bool may_be_absent = false;
+  /// One number of its problem's `Outline`, or 0. It only tells a restart that two problems differ.
+  double trait = 0;
   static auto fields(auto& s) {
-    return std::tie(s.store, s.folder, s.result, s.is_read, s.may_be_absent);
+    return std::tie(s.store, s.folder, s.result, s.is_read, s.may_be_absent, s.trait);
   }
 };
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <numeric>
 
 #include "base/checksum.hpp"
 #include "checkpoint/kept.hpp"
@@ -10,6 +11,21 @@
 #include "run/impl.hpp"
 
 namespace sbx {
+namespace {
+
+/// A row counts by its direction and the logarithm of its norm, so that all changes are relative.
+double trait_of(const std::optional<run::Outline>& outline) {
+  double trait = 0;
+  for (std::size_t row = 0; outline && row < outline->sketch.arrays(); ++row) {
+    const double norm = outline->sketch.norm(row);
+    if (!std::isnormal(norm)) continue;
+    const auto sums = outline->sketch.sums(row);
+    trait += std::log(norm) + std::reduce(sums.begin(), sums.end()) / norm;
+  }
+  return trait;
+}
+
+}  // namespace
 
 void Run::Impl::declare_independent() {
   require_no_start("independent must come before solve or the first task");
@@ -68,7 +84,8 @@ run::EndedRun Run::Impl::as_upstream() {
   const bool is_stored = saves() || (step_ > 0 && step_ == first_step_);
   return {{.store = is_stored ? open_.run() : 0,
            .folder = run::digest_of_folder(upstream_.folder()),
-           .result = {pass(), steps_done(), leeway.stepped_in}},
+           .result = {pass(), steps_done(), leeway.stepped_in},
+           .trait = trait_of(checks_.record().identity.outline)},
           upstream_.folder(),
           steps_done() > 0 ? leeway.stepped_format : run::kRecordFormat};
 }

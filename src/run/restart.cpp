@@ -173,12 +173,13 @@ std::string Run::Impl::decide_restart(const checkpoint::Restored& restored,
       .has_inner_runs = leeway.has_inner_runs,
       .is_sought = restored.is_sought};
   const run::UpstreamChange change = stored ? upstream_.compare() : run::UpstreamChange{};
-  Particulars of{.incomparable = restored.is_sought ? checks_.why_incomparable(stored) : "",
-                 .output_steps = steps_done() > 0 ? comm_.first_of(compare_output_steps()) : "",
-                 .fingerprint_mends_output = !leeway.output.has_streams &&
-                                             !leeway.output.changes_sums &&
-                                             leeway.output.has_sums && checkpoint::fingerprint_of(options_.checkpoint).empty(),
-                 .run = change.run};
+  Particulars of{
+      .incomparable = restored.is_sought ? checks_.why_incomparable(stored) : "",
+      .output_steps = steps_done() > 0 ? comm_.first_of(compare_output_steps()) : "",
+      .fingerprint_mends_output = !leeway.output.has_streams && !leeway.output.changes_sums &&
+                                  leeway.output.has_sums &&
+                                  checkpoint::fingerprint_of(options_.checkpoint).empty(),
+      .run = change.run};
   if (stored && steps_done() > 0) {
     // Without a place, the record does not list the items that were empty.
     if (stored->place) of.missing_item = missing_item(bytes_, restored.items);

@@ -18,7 +18,7 @@ struct UpstreamChange {
   bool has_retaken_run = false;  ///< One has taken its steps again.
   bool has_added_run = false;
   bool has_left_out_run = false;
-  bool has_swapped_run = false;  ///< A saved run is left out, and another is added.
+  bool has_swapped_run = false;  ///< A saved run is left out, and another problem is added.
   /// One that the steps have read has another result, or another may have taken its place.
   bool has_other_read = false;
   bool has_retaken_read = false;  ///< It has started over in its own store.

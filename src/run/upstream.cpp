@@ -1,6 +1,7 @@
 #include "run/upstream.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <random>
 #include <set>
@@ -17,6 +18,7 @@ namespace {
 constexpr std::size_t kListedIfIndependent = 64;
 /// A program may solve millions of small problems that save nothing.
 constexpr std::size_t kMostUnsavedOrigins = 4096;
+constexpr double kLastDigits = 1e-3;
 
 struct Runs {
   std::set<Upstream*> unfinished;
@@ -147,7 +149,7 @@ UpstreamChange Upstream::compare() const {
   const Index index(present_);
   std::set<const EndedRun*> known;
   bool lacks_read_run = false;
-  bool lacks_unread_run = false;
+  std::vector<double> unread_traits;  // Of the saved runs that are left out.
   for (const UpstreamRun& old : listed_.runs) {
     const EndedRun* now = index.successor_of(old);
     known.insert(now);
@@ -157,7 +159,7 @@ UpstreamChange Upstream::compare() const {
     } else if (!old.may_be_absent) {
       // A run that was read is not taken to have been dropped if the program skips it.
       (old.is_read ? lacks_read_run : change.has_left_out_run) = true;
-      lacks_unread_run |= !old.is_read && old.store != 0;
+      if (!old.is_read && old.store != 0) unread_traits.push_back(old.trait);
     }
   }
   for (const EndedRun& now : present_) {
@@ -167,7 +169,9 @@ UpstreamChange Upstream::compare() const {
     if (now.run.store == 0) continue;
     change.has_retaken_run |= listed_.unlisted_format > 0 && now.run.result.pass.steps_given_up > 0;
     change.has_other_read |= lacks_read_run;
-    change.has_swapped_run |= lacks_unread_run;
+    // A scratch run comes again under a new name.
+    const auto is_it = [&](double trait) { return std::abs(trait - now.run.trait) <= kLastDigits; };
+    change.has_swapped_run |= !unread_traits.empty() && std::ranges::none_of(unread_traits, is_it);
   }
   return change;
 }

@@ -56,7 +56,6 @@ class HandedBytes {
     bool follows_a_reset = false;  ///< The run of `Handed::origin` had `Handed::is_reset`.
     /// They are what this store's run left earlier in the process. It had begun with this digest.
     std::optional<std::uint64_t> own_result_of{};
-    bool is_shared = false;           ///< That result was loaded by a partner's restore.
     std::uint64_t digest_in_0_4 = 0;  ///< To which `protect_memory` was never blank.
 
     [[nodiscard]] bool is_same_as(const Handed& then) const {

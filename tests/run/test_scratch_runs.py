@@ -34,6 +34,16 @@ def test_but_not_to_a_launcher_s_restart(tmp_path: Path) -> None:
             assert given_up(SCRATCH, tmp_path, "", 1) == 0
 
 
+@pytest.mark.parametrize("source, code", [(1, 0), (2, 64)])
+def test_nor_is_the_same_problem_in_a_folder_with_a_new_name(source: int, code: int,
+                                                             tmp_path: Path) -> None:
+    saved = SCRATCH.replace(", checkpoint_every_s=0", "")
+    with declared(SBX_JOB="job", SBX_JOB_START="1"):
+        assert given_up(saved, tmp_path, "scratch1", 1) == 0
+    with declared(SBX_JOB="job", SBX_JOB_START="2"):
+        start(saved + LAST_STAGE, tmp_path, "scratch2", source, code=code, machines=3)
+
+
 # Takes the first run's tolerance, and what reads its field in the second.
 LOSSY = SWAP + """
     del os.environ["SBX_STORE"]

@@ -129,3 +129,22 @@ About 75 tests that move, copy or rename a folder, or unpack an old release's st
 | `ACollectiveThatAHookCutsShortTouchesNothingOfTheCaller` | It now holds for background sums alone. One that blocks does not go on after the exception, so a late rank waits for the news of the error. A new test has that case |
 | `ExactSum.NoticesAFlippedBitInAnyWord` | Deleted with sbx-wave's own seal. That sum is now one of the library's, which the first row tests |
 | `collectives_test`, `test_growth` | They count the tree's collectives too, within the old upper limits. A plan that times the link must show over 15, and not 20: it now takes as few as 20, and one that does not may take 10 |
+
+## A second reading of the pacer, the declarations, the tree and round-off
+
+A model that wrote none of these changes read the entries from the pacer's new tests on, and most of the diff of the tests since 74b6a636. Of the files that only gain `SBX_FOLDER` or `SBX_UPSTREAM` it read about two thirds. No fault scenario's limit, timing, workload or seed changed.
+
+| Change | Verdict |
+| --- | --- |
+| `a_reader_resumes_unless_its_input_has_taken_steps` | **Weaker, and mended.** Its third start was dropped, so nothing held a reader in a new folder to its input. As `..._has_grown`, it now wants the refusal. Under `redo` that reader did start over |
+| `round_off_near_nyquist`, a known issue, was deleted. It is not listed above | **A weaker promise, and no fix.** It held the error to twice the FFT's on the same field, and that still reads 3 to 7 times on a checkerboard. The manual and the new test hold it to twice the FFT's on noise |
+| `round_off_operators.py` divides by the result's rms if that is more. It is not listed either | As strict. On the old field only the filter's figure moved, from 6.8 to 3.4, and its limit is a ratio to the raw error in the same unit |
+| `last_digits_with_no_folder_refused` is now a stated rule, and two tests of `test_scratch_runs` went | **A weaker promise,** but a safe one. An unchanged run that saves nothing used to pass, and now needs a word. No stale result can come of it |
+| The history's checker accepts a record in which no exchange has every rank | **Weaker, for a record that lacks a machine.** It compares pairs of whole groups there, where it compared nothing. So a record that lacks a rank by mistake now passes that one demand. A whole record is held to more sums than before |
+| `Reduction.ThatIsDamagedOnOneRankThrowsOnAll` spares the root | As strict. The root must then have the right sum, and all others halt. It also covers sbx-wave's deleted seal, though at one place in the message and not in each word |
+| The pacer's two longer latencies, and the three `AllToAll` tests | As strict, for a window that is smaller on purpose. A late peer is guarded again, but only in a simulation |
+| `collectives_test` wants over 15 collectives of a timed plan | As strict. It only tells a timed plan from one with at most 10 |
+| `test_block_cap.py` records one exchange in 19 | As strict: more exchanges under the same cap |
+| The tests that now give `SBX_FOLDER` or `SBX_UPSTREAM` | As strict in their results. None declared `copied` at the saved path of a run with a fingerprint, where the word was ignored and the original lost its result. That is mended, and is the case `copied back` |
+
+Random histories checked the two declarations apart from those tests. One kind moved, copied and removed folders between stops and kills, 24 times. The other changed a forward run before its reader, 32 times, from stores of 0.6 or in a new folder each time. No result was wrong, and the ignored `copied` was their one find.

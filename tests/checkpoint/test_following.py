@@ -123,8 +123,10 @@ def test_another_request_leaves_an_unfinished_run_whole(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("folder", ["job{}/shot", "shot{}"])
 @declared(SBX_FOLDER="moved")
-def test_a_reader_resumes_in_each_new_folder(tmp_path: Path, folder: str) -> None:
+def test_a_reader_resumes_unless_its_input_has_grown(tmp_path: Path, folder: str) -> None:
     assert [go(tmp_path, folder.format(n), 10, reader=10 * n) for n in (1, 2)] == [0, 10]
+    go(tmp_path, folder.format(3), 15, code=64, reader=30)
+    assert "SBX_UPSTREAM=redo" in (tmp_path / "said").read_text()
 
 
 @declared(SBX_FOLDER="moved")

@@ -101,6 +101,16 @@ A run on 128 machines then took 22 s: noticing 5.7, the launch 3.5, the speed te
 - A node passes the news of a round on before its ranks have died. By the code, each hop waited for that.
 - sbx-wave makes no communicator of its own.
 
+On one host, four machines of eight ranks took 80 steps on 256^3, twice with each version and in turns. Their traces were within 4.0e-5 and 4.6e-5 of an exact run's.
+
+| From the loss, s | 74b6a636 | With all of these, and the day's other changes |
+| --- | --- | --- |
+| To the vote | 5.0, 4.9 | 5.1, 5.0 |
+| To the end of the restore | 8.8, 8.6 | 8.5, 8.5 |
+| To the next step | 18.2, 18.1 | 10.1, 10.0 |
+
+So with no delay and few ranks, these changes gain almost nothing. The last row's gain lies in the checks, and so short a run may have priced its noise again in the old version.
+
 ### What stands in the way of 12 s
 
 With no network delay at all, four machines of eight ranks and 8.5 million cells took 13.5 and 14.3 s. That is 5.2 to notice, and 8 to 9 of one core: a third of it test steps, a tenth page faults, and no function over 5%.

@@ -25,3 +25,22 @@ The model of the work has three constants, taken from the profiles of 128 and 48
 **Noise goes to a few more places than were priced.** A slow block's own portions had stayed at home, and so had no test noise. They are one part in so many as the line has blocks, beside other lines of the same bands and the same block, and their errors are charged like the rest. So portions move only along an axis of four blocks or more.
 
 Plans that are relayed, corners, `edges` and the steps before the cap keep the even deal.
+
+## What it gains by itself
+
+`bench.scaling box 4 1 4 --shots signed` on the rig: eight one-core machines of two ranks, in slabs, at 25 MB/s. A task of real-time priority took every second millisecond of one machine's core. Each side is one run, with [the lottery](weak-modes-by-lottery.md) still in, and the host's other cores had a load of 100.
+The second figure is the step over the slow machine's own cosines and own share, which takes out most of the host's changes.
+
+| Median step, ms | Steps 160 to 260, before any move | 300 to 400 | 400 to 500 | 500 to 600 |
+| --- | --- | --- | --- | --- |
+| The even deal | 99; 4.5 | 90; 5.0 | 88; 4.9 | 88; 5.0 |
+| By speed | 90; 4.2 | 65; 4.3 | 58; 4.4 | 75; 3.5 |
+
+So it gained 1.35 times in milliseconds. Against the slow machine's own stages, and less the difference that the runs had before any move, **it gained 1.14**. The slow machine shed about four fifths of its coupling, and still set the step.
+The move cost 6% more bytes for eight steps, and no step stood out. Both runs' traces were 1.0e-5 from the exact run's, and their worst one 5.3e-5.
+
+`balance_test` has 128 machines that follow the model, one of them twice as slow as the median. Its step falls by over 1.35 times, and no portion moves again in 30 windows. **Separate machines have not run this yet.**
+
+A machine that sheds work looks less slow to the [restarts for speed](seats-by-speed.md). So one that takes up to about twice the median's time may now keep its seat, where a spare would have gained more, at the price of a restart.
+
+A real 50,000 steps on four slabs, with one machine throttled in turn and a rank killed, was 6.9e-4 from the exact run at step 45,000, in speeds within 0.5% of their mean. Its bytes show portions moved in only one of 28 samples, so it says little of the deal. Our own time limit ended it during its verdict.

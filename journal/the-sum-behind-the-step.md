@@ -76,7 +76,7 @@ Where there is none, a rank that codes nothing no longer polls for the sum, but 
 | With the hubs' work dealt by speed | 231 |
 | With equal machines, each with its own jitter | 214 |
 
-A machine's row and column pass its lag on to all within two steps, so a bound that needs no sum would gain about 1%. We built none, and went for [less work](weak-modes-by-lottery.md) and [the deal](hubs-by-speed.md).
+A machine's row and column pass its lag on to all within two steps, so a bound that needs no sum would gain about 1%. We built none, and went for [less work](the-busiest-machine.md) and [the deal](hubs-by-speed.md).
 
 ## Not built
 

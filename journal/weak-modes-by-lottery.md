@@ -1,5 +1,7 @@
 # Weak modes by lottery
 
+> This was built, and [taken out](#why-it-was-taken-out) before any release, since its noise follows the field. The code is in the commit "Work out faint edge modes by lottery".
+
 ## The problem
 
 On many machines a step is the CPU time of the busiest one. Its blocks are 54 to 87 planes thick, so each line's 18 edge modes are a third of its values. Projecting, coupling and expanding them took about a fifth of a machine's work.
@@ -51,9 +53,28 @@ A hundred times the noise buys only one more pair, and so we kept a limit at whi
 | 10 | 0.49 | 0.53 | 1.79 | 2.81 |
 | 8 | 0.39 | 0.35 | 1.72 | 2.46 |
 
-On the 128 machines those cosines took 10 ms, and all work and transport 150. So 10.6 modes should gain about 15 ms, or a tenth.
+On the 128 machines those cosines took 10 ms, and all work and transport 150. So we expected 10.6 modes to gain about 15 ms, or a tenth.
+
+**Whole runs gained less.** We ran `box 2 1 2` on four slabs with and without it, both at once on the same cores. Against the samples of the transforms and the update, the modes' fell from 0.64 to 0.53, and all from 4.10 to 3.96. The median steps were 103.5 and 104.2 ms.
+On 4 x 2 machines the modes' fell from 0.59 to 0.47. So it was worth about 3% of the CPU on small meshes, and perhaps twice that on large ones.
+We guessed that drawn modes gain a history, and are then coded in full while they are 0. Skipping such zeros at once changed nothing: the codec had 0.71 without, and 0.74 with.
 
 **50,000 real steps** in float32, on 64 x 64 x 48 and 2 x 2 machines, with speeds within 0.5% of their mean: the state ended 6.8e-4 from the exact run's, where the ledger had 8.9e-4. The energy was 1.7e-6 off and the worst trace 2.2e-4, and the verdict balanced.
+
+## Why it was taken out
+
+A model that tested main trapped a wave in a stiff duct of one cell. At speeds of 20 to 1 the run started over exactly within seven steps, where it had ended at 0.6 tolerances. At 10 to 1 its error rose from 0.64 to 0.72, and no check saw that.
+
+The lottery's error is a multiple of the signal, so it lands on the lines that hold the field. We measured its squares rightly, but charged them at the price of noise that is even over the grid. We had guarded against one loud block, and not against one loud line.
+All our own tests had rough or uniform media that the waves filled, where the two prices agree.
+
+| Guard | Why not |
+| --- | --- |
+| Scale the bound by the block's largest value over its rms | It mends the duct. But a quiet band may lie in a thin plate while the whole field is spread, and no band shows where along z it lies |
+| Assume that all of a band lies on one line | That is sound, and costs about 2.5 of the 3.7 pairs |
+| Price signal-shaped noise on the real state, in a look | It is the right way. It needs test steps of its own, and the field moves between looks |
+
+A few percent were not worth a price that can be wrong.
 
 ## What lost, on paper
 

@@ -1,13 +1,11 @@
 #include <gtest/gtest.h>
 
-#include <algorithm>
 #include <cmath>
 #include <random>
-#include <utility>
 #include <vector>
 
 #include "codec/modes/taps.hpp"
-#include "spectral/fft/star/hub.hpp"
+#include "spectral/fft/star/symbols.hpp"
 #include "spectral/lines/cosines.hpp"
 
 namespace sbx::spectral::star {
@@ -85,69 +83,6 @@ TEST(Couplings, MakeTheConvolutionOnLinesOfManyBlocks) {
             << sizes.size() << " blocks";
       }
     }
-  }
-}
-
-/// Gives a hub seeded modes, and keeps what it sends.
-class SeededLegs final : public Legs<double> {
- public:
-  using Legs::Legs;
-  bool arrived(const Piece& /*piece*/) override { return true; }
-  void receive(const Piece& piece, const Plane<double>& plane, int axis) override {
-    std::mt19937 random(piece.number);
-    each(piece, plane, axis, [&](double& value) { value = std::normal_distribution()(random); });
-  }
-  void send(const Piece& piece, const Plane<double>& plane, int axis) override {
-    each(piece, plane, axis, [&](double value) { sent.push_back(value); });
-  }
-
-  std::vector<double> sent;
-
- private:
-  static void each(const Piece& piece, const Plane<double>& plane, int axis, const auto& visit) {
-    const auto view = plane.view(axis, piece.extent);
-    for (std::int64_t i = 0; i < view.extent[0] * view.extent[1]; ++i)
-      std::for_each_n(view.row(i / view.extent[1], i % view.extent[1]), view.extent[2], visit);
-  }
-};
-
-TEST(Couplings, AreRightOnAverageByLotteryAndSayWhatNoiseThatAdds) {
-  constexpr double kCut = 2e-9;
-  const std::vector<Range> blocks{{0, 30}, {30, 31}, {61, 5}, {66, 30}, {96, 30}};
-  const Symbols<double> all(symbols::laplacian(), {{126, 8, 8}, {1, 1, 1}, {{}, {30, 8, 8}}}, true,
-                            kCut);
-  Line<double> line(all.convolutions(kX), blocks, kCut);
-  fft::Waits waits;
-  SeededLegs legs(waits);
-  Hub<double> hub(line, legs, base::Stage::couple);
-  Dense three = ones();
-  three[0][0] = 3;
-  hub.add_term(0, 0, 0, Gain<double>({}, ones(), three));
-  Unit unit{0, {0, 4}};
-  for (std::int64_t block = 0; block < std::ssize(blocks); ++block) {
-    const Index3 extent{line.parts()[block].size, 4, kBundleLines<double>};
-    unit.in.push_back({{0, unit.in.size(), extent}, 0, block});
-  }
-  unit.out = unit.in;
-  hub.add_unit(unit);
-  const auto answers = [&](Ticket ticket) {
-    for (hub.begin({&ticket, 1}); !hub.done();) hub.work();
-    return std::exchange(legs.sent, {});
-  };
-  constexpr double kChance = 1.0 / Ticket::kOdds;
-  const auto whole = answers({});
-  for (const std::int64_t strong : {8, 4, 12}) {
-    const auto usual = answers({strong, false});
-    EXPECT_EQ(hub.lottery_squares()[0], 0);
-    const auto drawn = answers({strong, true});
-    double variance = 0;
-    for (std::size_t i = 0; i < whole.size(); ++i) {
-      ASSERT_NEAR((1 - kChance) * usual[i] + kChance * drawn[i], whole[i], 1e-12);
-      variance += (1 - kChance) * std::pow(usual[i] - whole[i], 2) +
-                  kChance * std::pow(drawn[i] - whole[i], 2);
-    }
-    EXPECT_GT(variance, 1);
-    EXPECT_NEAR(kChance * hub.lottery_squares()[0] / variance, 1, 1e-9);
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <functional>
 #include <utility>
 
 #include "base/stages.hpp"
@@ -12,24 +11,15 @@ namespace {
 
 enum Part : std::uint8_t { kOfField, kFieldValues, kOfSent, kSentValues, kParts };
 
-// These are of mean squares.
-/// A band that is so many times louder than expected gets about one step's noise from the lottery.
-constexpr double kMostSurprise = 64;
-constexpr double kMemoryOfBands = 0.9;
-/// Over the loudest band. A fainter one may grow at any speed.
-constexpr double kFaintestBand = 1e-8;
-
 }  // namespace
 
 Cap::Cap(const comm::Communicator& comm, exchange::Exchanger& exchanger, fft::Waits& waits,
-         std::vector<Input> inputs, std::size_t all_inputs, std::int64_t bands)
+         std::vector<Input> inputs)
     : exchanger_(&exchanger),
       waits_(&waits),
       inputs_(std::move(inputs)),
       sum_(comm),
-      sums_(kParts * inputs_.size() + all_inputs * bands),
-      all_inputs_(all_inputs),
-      bands_(bands) {}
+      sums_(kParts * inputs_.size()) {}
 
 bool Cap::set_by_forecast() {
   for (Input& input : inputs_) {
@@ -43,12 +33,9 @@ bool Cap::set_by_forecast() {
 
 void Cap::add(std::span<const Squares> squares) {
   for (auto sums = sums_.begin(); const Input& input : inputs_) {
-    const auto& [of_field, field_values, of_sent, sent_values, of_bands] = squares[input.number];
+    const auto& [of_field, field_values, of_sent, sent_values] = squares[input.number];
     for (const double part : {of_field, field_values, of_sent, sent_values}) *sums++ += part;
   }
-  // No two threads have the same band.
-  for (auto bands = true_bands().begin(); const Squares& input : squares)
-    bands = std::transform(input.of_bands.begin(), input.of_bands.end(), bands, bands, std::plus());
 }
 
 void Cap::start_sum() {
@@ -70,15 +57,6 @@ double Cap::true_rms(std::size_t place) const {
   const double of_sent = sums[kSentValues] > 0 ? sums[kOfSent] / sums[kSentValues] : of_field;
   const double rms = std::sqrt(std::min(of_field, of_sent));
   return std::isnormal(rms) ? rms : 0;
-}
-
-std::span<double> Cap::true_bands() {
-  return std::span(sums_).subspan(kParts * inputs_.size(), all_inputs_ * bands_);
-}
-
-std::span<const double> Cap::loudest_bands() {
-  wants_bands_ = true;
-  return is_forecast_ ? loudest_ : true_bands();
 }
 
 void Cap::set_by_sum() {
@@ -103,19 +81,6 @@ bool Cap::end_use() {
     const double rms = true_rms(place++);
     exchanger_->note_field_rms(input.plan, rms);
     has_held = has_held && input.rms <= rms;
-  }
-  if (std::exchange(wants_bands_, false)) {
-    const auto now = true_bands();
-    for (std::size_t i = 0; i < loudest_.size(); ++i)
-      has_held = has_held && now[i] <= kMostSurprise * loudest_[i];
-    loudest_.resize(now.size());
-    for (std::size_t first = 0; first < now.size(); first += bands_) {
-      const double least = kFaintestBand * std::ranges::max(now.subspan(first, bands_));
-      for (auto i = first; i < first + bands_; ++i) {
-        const double faded = std::isfinite(loudest_[i]) ? kMemoryOfBands * loudest_[i] : 0;
-        loudest_[i] = std::max({now[i], least, faded});
-      }
-    }
   }
   std::ranges::copy(std::span(sums_).last(riders_.size()), riders_.begin());
   sums_.assign(sums_.size() - riders_.size(), 0);

@@ -27,7 +27,7 @@ class Cap {
 
   /// Collective.
   Cap(const comm::Communicator& comm, exchange::Exchanger& exchanger, fft::Waits& waits,
-      std::vector<Input> inputs, std::size_t all_inputs, std::int64_t bands);
+      std::vector<Input> inputs);
 
   /// Sets the cap of the next use, if every input has a forecast. The same on all ranks.
   bool set_by_forecast();
@@ -45,29 +45,20 @@ class Cap {
   void set_by_sum();
   /// Of the inputs, for the use whose cap has been set.
   [[nodiscard]] std::vector<double> mean_squares() const;
-  /// The same for each band of each input, in its loudest block, or more. It is empty if that is
-  /// not known. A use that has asked holds only if no band proves to be far louder.
-  std::span<const double> loudest_bands();
   /// After a use and its sum: whether its blocks had no higher cap than they should.
   bool end_use();
 
  private:
   [[nodiscard]] double true_rms(std::size_t place) const;
-  [[nodiscard]] std::span<double> true_bands();
 
   exchange::Exchanger* exchanger_;
   fft::Waits* waits_;
   std::vector<Input> inputs_;
   comm::Sum sum_;
-  /// The parts of each input's `Squares`, and then the largest of each band's and each rider.
-  std::vector<double> sums_;
-  std::size_t all_inputs_;
-  std::int64_t bands_;
+  std::vector<double> sums_;  ///< The parts of each input's `Squares`, and then the riders.
   std::vector<double> riders_;
-  std::vector<double> loudest_;  ///< Of late.
   bool has_started_ = false;
   bool is_forecast_ = false;
-  bool wants_bands_ = false;
 };
 
 }  // namespace sbx::spectral::star

@@ -44,6 +44,31 @@ double mean_square_strength(const Line<R>& line, std::span<const Range> blocks) 
   return sum / static_cast<double>(line.modes());
 }
 
+/// The most that an error in a projected mode adds to a term's result: for the modes of lines along
+/// x and y, and for corners. It is 0 where the term has none. Modes come times the strengths that
+/// their convolutions have in any term, which for a corner may be far less than its weight.
+template <class R>
+std::array<double, 3> gains_of_modes(const Symbols<R>& symbols, const Term& term) {
+  std::array<std::vector<double>, 2> strengths;
+  std::array<double, 3> gains{};
+  for (const int axis : {kX, kY}) {
+    for (std::int64_t profile = 0; const auto& place : term.convolutions.at(axis)) {
+      const double strength = place ? symbols.convolutions(axis)[*place].strength : HUGE_VAL;
+      strengths.at(axis).push_back(strength);
+      gains.at(axis) =
+          std::max(gains.at(axis), term.separation.strength(axis, profile++) / strength);
+    }
+  }
+  for (std::int64_t x = 0; x < std::ssize(strengths[kX]); ++x) {
+    for (std::int64_t y = 0; y < std::ssize(strengths[kY]); ++y) {
+      gains[2] = std::max(
+          gains[2], term.separation.strength_of_pair(x, y) / strengths[kX][x] / strengths[kY][y]);
+    }
+  }
+  for (double& gain : gains) gain *= term.separation.largest_gain();
+  return gains;
+}
+
 }  // namespace
 
 template <class R>
@@ -67,7 +92,7 @@ Levels::Levels(const Symbols<R>& symbols, const std::array<Line<R>, 2>& lines, c
   std::vector<std::array<double, 2>> of_inputs(symbols.inputs(), {HUGE_VAL, HUGE_VAL});
   for (const Term& term : symbols.terms()) {
     const double half = square(run::kRoundOffNoise) * mean_square_gain(term.formula, grid) / 2;
-    const auto gains = symbols.gains_of_modes(term);
+    const auto gains = gains_of_modes(symbols, term);
     double modes = 0;
     for (std::size_t kind = 0; kind < gains.size(); ++kind)
       modes += gains.at(kind) > 0 ? density.at(kind) : 0;

@@ -59,32 +59,6 @@ Model::Model(std::span<const Convolution> convolutions, std::span<const Range> b
   find_moments();
 }
 
-Model Model::of_strong_modes(std::int64_t count) const {
-  Model strong = *this;
-  strong.forget();
-  strong.cut_ = strength_after(count);
-  for (auto& [size, own] : strong.sizes_) {
-    own.modes.strengths.resize(std::min(own.modes.count(), count));
-    own.modes.vectors.resize(own.modes.count() * size);
-  }
-  strong.find_moments();
-  return strong;
-}
-
-double Model::strength_after(std::int64_t count) const {
-  double most = 0;
-  for (const auto& [size, own] : sizes_) {
-    for (auto mode = count; mode < own.modes.count(); ++mode)
-      most = std::max(most, own.modes.strengths[mode]);
-  }
-  return most;
-}
-
-void Model::forget() {
-  couplings_.clear();
-  trimmed_ = {};
-}
-
 double Model::least_entry(std::size_t number) const {
   return kEntryOfCut * cut_ / strength(number);
 }

@@ -34,15 +34,6 @@ class Model {
   Model(std::span<const Convolution> convolutions, std::span<const Range> blocks, double cut,
         const fft::Agree& agree);
 
-  /// That of each block's first `count` modes, without the couplings that are weaker than the rest.
-  [[nodiscard]] Model of_strong_modes(std::int64_t count) const;
-  /// The strongest mode after those of any block, or 0 if there is none.
-  [[nodiscard]] double strength_after(std::int64_t count) const;
-  /// Frees the couplings that it has worked out.
-  void forget();
-
-  [[nodiscard]] std::span<const Range> blocks() const { return blocks_; }
-  [[nodiscard]] std::size_t convolutions() const { return convolutions_.size(); }
   [[nodiscard]] std::int64_t count() const { return std::ssize(blocks_); }
   [[nodiscard]] const codec::Modes& modes(std::int64_t block) const { return of(block).modes; }
   /// Those of the even modes, or of the odd. The first few serve the furthest blocks, and nearer

@@ -3,7 +3,6 @@
 
 #include <array>
 #include <cstdint>
-#include <vector>
 
 #include "spectral/fft/star/plane.hpp"
 
@@ -15,7 +14,6 @@ struct Squares {
   double field_values = 0;
   double of_sent = 0;  ///< In whole blocks.
   double sent_values = 0;
-  std::vector<double> of_bands{};  ///< The mean square of each.
 };
 
 /// For each lane of the strips of a plane that has rows along y.

@@ -44,3 +44,5 @@ The move cost 6% more bytes for eight steps, and no step stood out. Both runs' t
 A machine that sheds work looks less slow to the [restarts for speed](seats-by-speed.md). So one that takes up to about twice the median's time may now keep its seat, where a spare would have gained more, at the price of a restart.
 
 A real 50,000 steps on four slabs, with one machine throttled in turn and a rank killed, was 6.9e-4 from the exact run at step 45,000, in speeds within 0.5% of their mean. Its bytes show portions moved in only one of 28 samples, so it says little of the deal. Our own time limit ended it during its verdict.
+
+With the lottery out, eight slabs of two ranks ran on the rig with one machine halved. That machine's time in coupling fell from 0.75 to 0.05 of its own cosines. A rank was killed after the move, and the run resumed from step 340. Its verdict was `balanced`, and its traces were 1.1e-5 from the exact run's, the worst one 5.0e-5.

@@ -46,6 +46,8 @@ Even equal machines would take 1.4 times their mean, by the replay, since each h
 
 `lab_pencils` was not timed against the raw solver, since its 16 ranks found no quiet cores. Its blocks are 96 thick and its machines equal, so none of this should help it by over 2%, where 1.6 times the raw solver needs a quarter.
 
+With the lottery out, a real 50,000 steps (64 x 64 x 48 cells, 2 x 2 blocks, speeds within 0.5% of their mean, `compress=always`) ended `balanced`. Against the exact run its state was off by 6.2e-4, its energy by 1.3e-6 and its worst trace by 2.0e-4.
+
 ## What lost
 
 | Idea | Result |

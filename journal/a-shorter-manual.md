@@ -14,6 +14,8 @@ By the time of the rewrite, `cat docs/*.md | wc -w` had grown from 0.6's 23,026 
 | The library's reference, rewritten; with a new page on choosing, and a glossary twice as long | 1,300 fewer |
 | Figures of older versions removed, and the list of benchmarks moved to bench/README.md | 850 fewer |
 
+That left 22,667 words, and new pages on exports and plans took it back to about 23,300. **The target is missed.**
+
 ## What was dropped
 
 Only mechanisms that change nothing that a user does or can rely on. Other journal entries have each.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <limits>
 #include <optional>
@@ -13,6 +14,21 @@ inline constexpr double kRoundingVariance = 1.0 / 12;
 
 /// The most that all errors together may add under `Order::strict`.
 inline constexpr double kStrictVariance = 1.2 * kRoundingVariance;
+
+/// A part that is far below the lattice is not worth sending in every step. But always leaving it
+/// out is an error that follows the field, and grows linearly. So it goes with this chance, divided
+/// by it: that is right on average, and the errors of two steps are independent again.
+///
+/// All of that noise has the part's own shape, which may be the one that does the most harm. So its
+/// whole variance, `squares (1 / chance - 1)`, is held to what rounding adds along any one shape.
+/// See journal/noise-with-the-shape-of-the-field.md.
+///
+/// `squares` is the part's sum of squares, in spacings. A faint part still gets `least`.
+constexpr double chance_to_send(double squares, double least) {
+  constexpr double kMostChance = 0.25;  // Over this, it saves hardly a bit.
+  const double chance = std::max(squares / kRoundingVariance, least);
+  return chance < kMostChance ? chance : 1;
+}
 
 /// What rounding did to a run, in the units of the lattice.
 struct RunErrors {

@@ -94,3 +94,5 @@ They ask two questions.
 
 1. On 128 machines: what have the tree of collectives, the cheaper checks and the new pacer gained, and what is next in a restart? One host has neither the round trips nor the tunnels.
 2. On just over 256, where a first packet can take seconds: does a long run with the large run's load come through each kind of fault, with the right answer and a history that the checker passes?
+
+A third came up. On 128 machines, a run that resumed from its save of step 3 overdrew its ledger in the next step, and started over exactly. Six layouts on one host did not, so which charge is it?

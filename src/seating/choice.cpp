@@ -21,8 +21,8 @@ constexpr double kPersistence = 20;
 constexpr double kLeastGain = 0.1;
 /// Other cuts cost a survey its certificates, and so a twin of the next run.
 constexpr double kLeastGainOfNextJob = 0.25;
-/// What a resume on other boxes takes longer: a few raw steps, and the lossy ones of its checks.
-constexpr double kStepsForNewBoxes = 100;
+/// What a resume on other boxes takes longer, for its checks. On 128 machines that was 85 s.
+constexpr double kStepsForNewBoxes = 300;
 /// The checks and the verdict gain as real steps do.
 constexpr double kTestSteps = 200;
 constexpr int kMostTriesInVain = 2;

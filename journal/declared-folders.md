@@ -22,6 +22,7 @@ The start then enters that run's stores, and the ordinary restore does the rest:
 
 **Wrong guesses.** I first compared rank 0's path with the record's whenever only the archive had the run. The fault campaign's new allocation names each machine's folder after that machine, so it would have been refused. Folders that no two machines share now count as the same path.
 I also refused every archive that another folder had written. A trial in the real run's archive is already set aside safely, and three tests said so. The refusal now covers only what it did before: no fingerprint, more loss, or other results.
+And I took any mark for a run of the folder's own. A staged copy that has missed a job has the mark of the run before that job's branch, so once the stores were wiped it was denied the archive, and told of no way on. If no store has a checkpoint, an archive that was saved from the same path is now tested as it is for an emptied folder.
 A tester found that `copied` was ignored for a copy at its original's path, which passed for a staged folder and replaced the original's result.
 
 **What it costs.** A chain needs one line, and a moved folder one declaration. A chain that extends a finished run in each job, and lacks the line, starts from step 0 with no refusal, since a short trial before the long run looks the same.

@@ -63,7 +63,7 @@ Twenty machines give the tree a second level. With one killed, their traces were
 
 Four more alarms were not the product's faults:
 
-- Three were chunks over `block_tolerance` or `block_bound`. One had only each plan's first exchange, also in starts that took no real step. In two the values were near 1e24, where the field is near 1. So they were test steps, which the record cannot tell from real ones.
+- Three were chunks over `block_tolerance` or `block_bound`. One had only each plan's first exchange, also in starts that took no real step. In two the values were near 1e24, and every real state matched the reference. So they were test steps, which the record cannot tell from real ones.
 - One job on three machines gave 70 after three failed saves, as the manual says. One disk was full, and another had been when the run began. That one had been free again for a second, and took no copy.
 
 ## The manual's rewrite
@@ -76,7 +76,7 @@ The words of README.md and docs/ were compared with those of 74b6a636, but for t
 
 The tutorial worked word for word, from its second part on, and printed its stated norm and ratios. The demo was not run.
 The elastic page's `compare.py` could not import sbx, and the export page's `segyio.open` failed on any gather of several traces. Both pages are mended.
-Exports opened in xarray, segyio and both of ParaView's readers, and those compared had the `.npy` file's values. Some 45 bad inputs to `export`, `plan`, `--rate` and `--kill` caused no crash.
+Exports opened in xarray, segyio and both of ParaView's readers, and those compared had the `.npy` file's values. Some 40 bad inputs to `export`, `plan`, `--rate` and `--kill` caused no crash.
 `sbx plan` takes trials of two different programs with no warning, and a survey's export has shot number 1. The manual now asks for one program, and states that number.
 
 ## Not tried

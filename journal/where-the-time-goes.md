@@ -73,8 +73,8 @@ Six raw steps on the same machines took 13 to 25 s, unchecked, where their bytes
 | Deal the hubs' work by speed, with no spares | 1.23 | 1.21 | 1.20 |
 | Both, with 15 spares | 1.27 | 1.22 | 1.21 |
 
-**We built neither.** Live swaps would gain less than the simulation's 1.3. Hubs could be dealt anew at each restart, but another deal changes the bits of a test step.
-The restart would then compare its solver the slow way, at about 100 steps, which is more than 1.2 wins back between two losses. It needs test steps that keep the even deal, and so two wirings of the star.
+Live swaps would gain less than the simulation's 1.3, so we did not build them. We first gave up on the hubs too, since another deal changes the bits of a test step, and a restart would then compare its solver the slow way.
+[The design that landed](hubs-by-speed.md) deals them anew among the steps, and lets test steps keep the even deal.
 
 A wrong turn: we first called idle time "round trips" unless 1% of the machines were full. That put 41% of a late step down to round trips, when one machine was the cause.
 
@@ -88,11 +88,4 @@ Nothing that is coded sees the repeats along x and y, since only z is transforme
 The run never cut its boxes by the machines' speeds, though that is our remedy for the tail. 4,096 ranks do not divide among 480 machines, so 256 ranks had no box, and one empty box turned the fitting off.
 It now passes over such ranks. In the replay, sorting the machines into 24 rows and making the slow rows thin gains 1.26, 1.21 and 1.20, as much as dealing the hubs would.
 
-## Rehearsals
-
-They ask two questions.
-
-1. On 128 machines: what have the tree of collectives, the cheaper checks and the new pacer gained, and what is next in a restart? One host has neither the round trips nor the tunnels.
-2. On just over 256, where a first packet can take seconds: does a long run with the large run's load come through each kind of fault, with the right answer and a history that the checker passes?
-
-A third came up. On 128 machines, a run that resumed from its save of step 3 overdrew its ledger in the next step, and started over exactly. Six layouts on one host did not, so which charge is it?
+[The rehearsals](rehearsals-of-0-7.md) came after the changes that this table led to.

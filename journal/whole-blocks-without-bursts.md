@@ -86,7 +86,19 @@ These are 32 machines of four ranks on four cores, at 8 MB/s, with stalls of 50 
 
 ### On 128 separate machines
 
-One run of 18 raw steps took eight variants in turn, the old pacing among them. Its times by step were not fetched, so **it cannot tell them apart.** One machine's counters show 11.7 MB/s over 35 s, or 2.1 times the bytes' time, and 803 resent segments for about 10,000 parcels.
+A run of 18 raw steps took variants in turns of two steps, unchecked. The bytes need 1.6 s. The link's own timing read 2.3 MB/s a rank where 6.25 is true, and had 6,000 segments resent at one machine.
+
+| Variant | Steps, s |
+| --- | --- |
+| As it landed | 3.3, 3.7, 3.9 |
+| The least window, which it had anyway | 2.7, 3.0 |
+| The first mend | 8.7, 8.2 |
+| The true speed written in, with a slower clock for late ranks; the same with a wider window | 5.9 straight after the flood, and 2.2; 2.3, 2.4 |
+| A window of four latencies; of one parcel | 3.0, 4.0; 3.8, 4.8 |
+| A slow clock of 0.5 | 3.6, 3.4 |
+
+The first two rows are the same pacing, so their difference is noise. **The new pacer takes 1.7 to 2.4 times the bytes there, and the old one over 5.** With the true speed it took 1.4, so the link's timing, which floods, is the next thing to mend.
+In an earlier try, one machine's counters showed 803 resent segments for about 10,000 parcels.
 Its round trips took 25 to 38 ms under load. Half of one holds 310 to 475 kB of the link, and four ranks' least windows are 393. The machine's own kernel dropped nothing, so the losses are in the tunnel or beyond.
 
 ## Ranks that waited took the core

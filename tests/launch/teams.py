@@ -62,4 +62,4 @@ def leave_unarchived(folder: Path, launcher: Sequence[str]) -> None:
 
 
 def has_checkpoint(folder: Path) -> bool:
-    return any(folder.glob("**/*.manifest"))
+    return any(name.endswith(".manifest") for _, _, names in os.walk(folder) for name in names)

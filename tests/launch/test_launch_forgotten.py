@@ -60,8 +60,10 @@ def logs(nodes: Nodes) -> str:
 
 def await_save(nodes: Nodes) -> None:
     def saves() -> int:
-        return sum(path.read_text().count('"checkpoint_saved"')
-                   for path in nodes.folder.glob("store*/**/events.jsonl"))
+        # Unlike a glob, a walk bears a folder that vanishes under it.
+        return sum(Path(folder, "events.jsonl").read_text().count('"checkpoint_saved"')
+                   for store in nodes.folder.glob("store*")
+                   for folder, _, names in os.walk(store) if "events.jsonl" in names)
     before = saves()
     wait_for(lambda: saves() > before + 4)
 

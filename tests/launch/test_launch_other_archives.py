@@ -28,8 +28,8 @@ SIDE_BY_SIDE = """
     import json, threading, time
     def has_archived():
         return any(json.loads(line)["event"] == "checkpoint_archived"
-                   for events in Path("stores").glob("**/events.jsonl")
-                   for line in events.read_text().split("\\n")[:-1])
+                   for folder, _, names in os.walk("stores") if "events.jsonl" in names
+                   for line in Path(folder, "events.jsonl").read_text().split("\\n")[:-1])
     def stay(n):
         if n != 5:
             return

@@ -148,3 +148,7 @@ A model that wrote none of these changes read the entries from the pacer's new t
 | The tests that now give `SBX_FOLDER` or `SBX_UPSTREAM` | As strict in their results. None declared `copied` at the saved path of a run with a fingerprint, where the word was ignored and the original lost its result. That is mended, and is the case `copied back` |
 
 Random histories checked the two declarations apart from those tests. One kind moved, copied and removed folders between stops and kills, 24 times. The other changed a forward run before its reader, 32 times, from stores of 0.6 or in a new folder each time. No result was wrong, and the ignored `copied` was their one find.
+
+## The record of a run on separate machines
+
+`tests/bench/test_machines.py` checked that a table of stages leaves out the ranks of earlier starts. The record now drops those ranks as it is packed, so the test checks that there, and still reads the table. Nobody else has reviewed it.

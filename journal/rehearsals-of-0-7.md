@@ -52,3 +52,10 @@ For that, one step must have been charged 60,000 times its allowance or more. No
 So it depends on the machines or on chance. That set was the worst that we have had: its slowest machine took 3.9 times the median.
 That step was the first in which the lottery of faint modes ran, and the lottery was the only new charge. It has since been [taken out](the-busiest-machine.md) for another fault. **That it was the cause is a guess.**
 If it comes again, print `sum[charge]`, `sum[round_off]` and `sum[energy]` in `Accounts::book`, and each plan's part in `Allotment::take_charge`.
+
+## 256 machines
+
+This is `box 13 13 13 --shots layered` at ef0db6d3, on 2,184 ranks with 20 spares, so each machine has the large run's load.
+
+**Its link was timed at 4.1 MB/s a machine, where 25 is true, and each test step with whole blocks took 21 to 24 s.** On 480 machines, with the pacer of before, they took 10 to 12 s for more bytes.
+So the new pacer may lose where the timing is far too low. The first checks had not ended after 240 s.

@@ -55,7 +55,33 @@ If it comes again, print `sum[charge]`, `sum[round_off]` and `sum[energy]` in `A
 
 ## 256 machines
 
-This is `box 13 13 13 --shots layered` at ef0db6d3, on 2,184 ranks with 20 spares, so each machine has the large run's load.
+This is `box 13 13 13 --shots layered` at ef0db6d3: 800 steps on 2,184 ranks with 20 spares, so each machine had the large run's load. Saves came by the default rule, about every 70 s.
+It ended after 1,665 s. Its traces were at 0.05 of their limit, the worst one at 0.03, and its energy under 0.001. No sound machine was named.
 
-**Its link was timed at 4.1 MB/s a machine, where 25 is true, and each test step with whole blocks took 21 to 24 s.** On 480 machines, with the pacer of before, they took 10 to 12 s for more bytes.
-So the new pacer may lose where the timing is far too low. The first checks had not ended after 240 s.
+| Fault | What it cost |
+| --- | --- |
+| A machine destroyed 290 s in, during the first checks; another during that restart | The checks went on from their kept stages, and ended at 472 s |
+| One paused for 40 s | 43 s to the end of the next checks, and 25 steps or so again |
+| Three cut off for 40 s | 46 s, and 90 steps or so again |
+
+No machine was slowed, and none was destroyed during a save. From the first step to the last, about 60% of the time was in steps that count.
+
+| A late plain step, ms | Computing | Kernel and sending | Stolen | kB sent |
+| --- | --- | --- | --- | --- |
+| The middle half of the machines | 200 | 111 | 49 | 2,995 |
+| The busiest | 156 | 125 | 292 | 2,512 |
+
+The late step took 613 ms, which is 1.7 times the middle machines' own time. On 480 machines it was 2.1. A restart was mostly idle: the median machine was busy for 18 s of it.
+
+**The history checker found no violation, but it had only 219 of 274 records.** The others were too large to gather: with a sample of one in 100,000 they took from under 240 kB to over 480. So no exchange was checked for all ranks, only between the groups of ranks that were whole, and 127 blocks by value.
+
+**The link was timed at 4.1 MB/s a machine, where 25 is true, and each test step with whole blocks took 21 to 24 s.** On 480 machines, with the pacer of before and a timing of 8.4, they took 10 to 12 s for as many bytes.
+In two of those steps the machines were idle for 62% of the time, and for 33% none was busy. So it is the pacing and not the cores, and the new pacer may lose where the timing is far too low.
+
+## What stands in the way
+
+| Figure | Measured | What sets it |
+| --- | --- | --- |
+| The late step | 5.5 to 7.0 times raw's bytes, against 12 on 128 machines; 6.2 on 256 | The middle machine's own 114 to 183 ms on 128, where the whole step may take 133; and time that hosts steal from a few |
+| A restart | 22 to 25 s, against 12; 43 to 46 s on 256, against 20 | 5 s to notice, and about 250 collectives with idle cores |
+| The first start | 98 to 114 s, against 60; over 290 s on 256, against 150 | 200 test steps, and whole blocks at a link's timing that is far too low |

@@ -59,7 +59,7 @@ The shares are means up to the 90% mark. The fault's time is known to about 3 s.
 **They are slower machines.** They had no more bytes or ranks, and no fault. In each of 14 stretches of 20 steps, the busiest machine was busy for 87 to 99% of the step. It was the same one in eight stretches running.
 Slowness lasts: a machine's time in one stretch has a correlation of 0.87 with the next, and 0.65 with the eighth after it.
 
-Six raw steps on the same machines took 13 to 25 s, unchecked, where their bytes need 6.6. The busiest core was full in those too. So the late step is 9.2 times as quick as raw's bytes, and 18 times as quick as raw's best step.
+Six raw steps on the same machines took 13 to 25 s, unchecked, where their bytes need 6.6. The busiest core was full in those too. Slabs would need 3.8, and earlier runs were held against that. So the late step is **5.3 times** as quick as raw's least bytes, and 18 times as quick as raw's best step.
 
 ### What we chose from it
 

@@ -15,6 +15,10 @@
 
 #include "base/folder.hpp"
 
+// The C library's `clone`, by its other name. The thread sanitizer replaces `clone` and takes it
+// for a fork. With shared memory, it then overlooks every lock and hand-over of the calling thread.
+extern "C" decltype(clone) clone_itself __asm__("__clone");
+
 namespace sbx::checkpoint {
 namespace {
 
@@ -193,7 +197,7 @@ void await_writable(Path path) {
   };
   std::vector<std::byte> stack(256 << 10);
   const pid_t child =
-      clone(attempt, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK, absent.data());
+      clone_itself(attempt, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK, absent.data());
   if (child > 0) waitpid(child, nullptr, __WALL);
 }
 

@@ -165,7 +165,9 @@ double combine(std::span<const Trial> trials, std::span<const Prediction> each,
   return std::exp(mean[1] - power * mean[0]);
 }
 
-std::vector<std::string> doubts_of(std::span<const Trial> trials, const Size& to) {
+std::vector<std::string> doubts_of(std::span<const Trial> trials, const Target& target) {
+  const Size& to = target.size;
+  const auto on_a_machine = [](const Size& size) { return count(size.ranks) / size.machines; };
   std::vector<std::string> doubts;
   for (const Trial& trial : trials) {
     const std::string name = trial.folder.string();
@@ -179,6 +181,17 @@ std::vector<std::string> doubts_of(std::span<const Trial> trials, const Size& to
     }
     if (was_too_small_to_round(trial, to.grid))
       doubts.push_back(name + " was too small to round its checkpoints, so their size is a guess");
+    if (!target.cores && on_a_machine(to) > 1.2 * on_a_machine(trial.size)) {
+      doubts.push_back(name +
+                       " had fewer ranks on a machine, and the plan gives each rank a core. If "
+                       "they share cores, give --cores");
+    }
+    if (trial.size.link_bytes_per_s > 0 && to.link_bytes_per_s > 2 * trial.size.link_bytes_per_s) {
+      doubts.push_back(fmt::format(
+          "{} timed its link at {:.2g} MB/s a rank, but busy cores time it too low. If its "
+          "machines had the links that the run's will have, leave out --link",
+          name, trial.size.link_bytes_per_s / 1e6));
+    }
     if (trial.size.machines == 1 && to.machines > 1) {
       doubts.push_back(name + " had one machine, so the plan has no network. Give it several");
     } else if (was_faster && trial.bytes_sent > 0.9 * trial.bytes_raw) {
@@ -203,13 +216,15 @@ Prediction predict(std::span<const Trial> trials, const Target& target) {
   using P = Prediction;
   std::vector<P> each;
   for (const Trial& trial : trials) each.push_back(scale(trial, target));
-  P run{.doubts = doubts_of(trials, target.size)};
+  P run{.doubts = doubts_of(trials, target)};
   for (const auto phase : {&P::start_s, &P::checks_s, &P::steps_s, &P::looks_s, &P::saves_s,
                            &P::audit_s, &P::verdict_s, &P::finish_s}) {
     run.total_s += run.*phase = combine(trials, each, phase, target.size.machines);
   }
-  for (const auto time : {&P::step_s, &P::link_s})
-    run.*time = combine(trials, each, time, target.size.machines);
+  run.step_s = combine(trials, each, &P::step_s, target.size.machines);
+  // A link is timed too low, if anything, so the best timing counts. A single machine has none.
+  const auto timed = [](const P& one) { return one.link_s > 0 ? one.link_s : HUGE_VAL; };
+  run.link_s = std::ranges::min(each, {}, timed).link_s;
   for (const auto bytes : {&P::checkpoint_bytes, &P::result_bytes})
     run.*bytes = std::ranges::max(each, {}, bytes).*bytes;
   return run;

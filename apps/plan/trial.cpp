@@ -59,6 +59,16 @@ void read_grid(const std::set<fs::path>& stores, Trial& trial) {
                   trial.folder.string());
 }
 
+/// `counts` has the number of steps that took each time.
+double quantile_of(const std::map<double, double>& counts, double share) {
+  double below = 0;
+  for (const auto& [seconds, count] : counts) below += share * count;
+  for (const auto& [seconds, count] : counts) {
+    if ((below -= count) <= 0) return seconds;
+  }
+  return 0;
+}
+
 void read_steps(const std::vector<json>& events, Trial& trial) {
   const auto points = report::points_in(events);
   const double steps = points.empty() ? 0 : points.rbegin()->first;
@@ -67,15 +77,18 @@ void read_steps(const std::vector<json>& events, Trial& trial) {
                     trial.folder.string(), steps, kFewestSteps);
   }
   trial.size.steps = static_cast<std::int64_t>(steps);
-  std::vector<double> late_s;
+  std::map<double, double> late;
   double before = 0;
   for (const auto& [step, point] : points) {
     const double median_s = point.at("step_s_p50");
-    trial.early_step_s += median_s * (step - std::exchange(before, step)) / steps;
-    if (step >= 0.75 * steps) late_s.push_back(median_s);
+    const double count = step - std::exchange(before, step);
+    trial.early_step_s += median_s * count / steps;
+    if (step < 0.75 * steps) continue;
+    // The median of a stretch of two steps is the quicker one, so its longest step counts too.
+    late[median_s] += count - 1;
+    late[point.value("step_s_max", median_s)] += 1;
   }
-  std::ranges::sort(late_s);
-  trial.step_s = late_s[(late_s.size() - 1) / 2];
+  trial.step_s = quantile_of(late, 0.5);
   // The totals come in some steps late, so a short stretch would be coarse.
   const auto& [first, then] = *std::min(points.lower_bound(steps / 2), std::prev(points.end(), 2),
                                         [](auto a, auto b) { return a->first < b->first; });
@@ -85,6 +98,8 @@ void read_steps(const std::vector<json>& events, Trial& trial) {
   };
   trial.bytes_sent = in_a_step("bytes_sent");
   trial.bytes_raw = in_a_step("bytes_raw");
+  // Busy cores can time a link at a fifth of its rate. It has at least carried the quick steps.
+  trial.size.link_bytes_per_s = trial.bytes_sent / trial.size.ranks / quantile_of(late, 0.1);
 }
 
 /// A `progress` event has the sums of its start so far.
@@ -104,7 +119,6 @@ void read_phases(const std::vector<json>& events, Trial& trial) {
       medians_s += event.at("step_s_p50").at(i).get<double>() * (step - before->second);
       before->second = step;
     }
-    // Busy cores make a link read as slower.
     trial.size.link_bytes_per_s = std::max(trial.size.link_bytes_per_s,
                                            event.value("link_bytes_per_s", 0.0) / trial.size.ranks);
   }

@@ -83,6 +83,39 @@ def test_a_starved_link_sets_the_step(tmp_path: Path) -> None:
         SENT / 8 / 0.1e6, 1e-2)
 
 
+def rewrite_progress(folder: Path, **columns: object) -> Path:
+    log = folder / "events.jsonl"
+    events = [json.loads(line) for line in log.read_text().splitlines()]
+    log.write_text("".join(json.dumps(event | (columns if event["event"] == "progress" else {}))
+                           + "\n" for event in events))
+    return folder
+
+
+def test_the_late_step_counts_both_steps_of_a_short_stretch(tmp_path: Path) -> None:
+    # Of each four steps, one takes 0.1 s, two 0.2 and one 0.3.
+    steps = list(range(2, STEPS + 1, 2))
+    trial = rewrite_progress(
+        write_trial(tmp_path / "a"), steps_done=steps, step_s_p50=[0.2, 0.1] * 100,
+        step_s_max=[0.3, 0.2] * 100, bytes_sent=[SENT * n for n in steps],
+        bytes_raw=[4e7 * n for n in steps])
+    assert plan(trial)["step_s"] == pytest.approx(0.2)
+
+
+def test_a_link_is_no_slower_than_the_quick_steps_have_shown(tmp_path: Path) -> None:
+    trial = rewrite_progress(write_trial(tmp_path / "a"), link_bytes_per_s=SENT,
+                             step_s_p50=[STEP_S, STEP_S, STEP_S, STEP_S / 2] * 10)
+    faster = plan(trial, "--link=25")
+    assert faster["step_s"] == pytest.approx(STEP_S * (1 - 0.5**3) ** (1 / 3), 1e-2)
+    assert "leave out --link" in faster["doubts"][0]
+
+
+def test_more_ranks_on_a_machine_are_quicker_only_with_cores(tmp_path: Path) -> None:
+    trial = write_trial(tmp_path / "a")
+    own, shared = plan(trial, "--ranks=16"), plan(trial, "--ranks=16", "--cores=2")
+    assert own["step_s"] == pytest.approx(STEP_S / 2, 1e-2) and "--cores" in own["doubts"][0]
+    assert shared["step_s"] == pytest.approx(STEP_S) and not shared["doubts"]
+
+
 def test_a_trial_with_no_verdict_gets_a_long_one_and_a_note(tmp_path: Path) -> None:
     unproved = plan(write_trial(tmp_path / "a", verdict=None))
     assert unproved["verdict_s"] > STEPS * STEP_S and "did not pass" in unproved["doubts"][0]

@@ -13,9 +13,9 @@ enum class Compress {
   always,     ///< Every block between ranks. Two such runs give identical bits.
   lossless,   ///< Bit-exact, checkpoints included.
   off,        ///< Raw, checkpoints included.
-  /// Between machines, each smooth float operator of `Fft` and `Derivatives` stays within twice its
-  /// own round-off. It suits any solver and takes no test steps, but THE WHOLE RUN HAS NO BOUND,
-  /// so `automatic` never chooses it. See docs/round-off.md.
+  /// Each smooth float operator of `Fft` and `Derivatives` stays within twice an FFT's round-off,
+  /// with no test steps: 3 times as quick with a PML. It is off since THE WHOLE RUN HAS NO BOUND.
+  /// Choose it on a slow link, if the bound costs too much or fails. See journal/round-off.md.
   round_off,
 };
 
@@ -61,9 +61,9 @@ struct Options {
   /// Default: 60 with `float`, and 80 with only `double`. 0 sends fewer bytes.
   std::optional<double> fading_db{};
   std::FILE* progress = stderr;  ///< Where rank 0 prints the progress line. Null: nowhere.
-  /// Your word that every step is the same and gives no error energy. It skips the verdict,
+  /// Declares that every step is the same and gives no error energy. It skips the verdict,
   /// and the sweep of the steps only compares what they send.
-  /// Each may take as many steps as the run. It is off since a wrong word goes unseen. Turn it on
+  /// Each may take as many steps as the run. It is off since a false claim is unseen. Turn it on
   /// only for a scheme that you have proved. See journal/verdict.md.
   bool validated = false;
   /// If over 0, it takes the place of `tolerance`: each exchanged block's rms error is at most this

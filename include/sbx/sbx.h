@@ -50,7 +50,7 @@ void sbx_check(sbx_status status);
 
 typedef enum sbx_teams {
   SBX_TEAMS_UNKNOWN,
-  SBX_TEAMS_INDEPENDENT /* Your word that runs with no rank in common are not coupled. */
+  SBX_TEAMS_INDEPENDENT /* Declares that runs with no rank in common are not coupled. */
 } sbx_teams;
 
 /* Call it once, after MPI_Init, on all the job's ranks, if runs go side by side. */
@@ -95,7 +95,7 @@ typedef struct sbx_options {
   FILE* progress; /* Where rank 0 prints the progress line. Default: stderr. NULL: nowhere. */
   /* The tolerance follows a fading energy down to so many dB. Negative: 60, or 80 in float64. */
   double fading_db;
-  /* Your word that every step is the same and gives no error energy. It skips the sweep of the
+  /* Declares that every step is the same and gives no error energy. It skips the sweep of the
    * steps, and the verdict. */
   int validated;
 } sbx_options;
@@ -263,10 +263,10 @@ typedef enum sbx_per_rank {
 sbx_status sbx_set_per_rank(sbx_run* run, const char* name, sbx_per_rank per_rank);
 
 /* Says that the memory which has been protected under this name is a log or a clock. It is saved
- * and loaded, and never compared: your word that no step or result depends on it. */
+ * and loaded, and never compared. It declares that no step or result depends on it. */
 sbx_status sbx_set_note(sbx_run* run, const char* name);
 
-/* Your word that the field which has been protected under this name is dense over its box, though
+/* Declares that the field which has been protected under this name is dense over its box, though
  * it has the size of an FFT's spectrum. */
 sbx_status sbx_set_in_space(sbx_run* run, const char* name);
 
@@ -335,10 +335,10 @@ sbx_status sbx_input(sbx_run* run, const char* name, const void* data, size_t si
 /* The same for an input whose pointer may be set anew: `follow` is the address of that pointer. */
 sbx_status sbx_follow_input(sbx_run* run, const char* name, const void* follow, size_t size);
 
-/* Your word that the step reads no memory that a body could change. */
+/* Declares that the step reads no memory that a body could change. */
 sbx_status sbx_no_inputs(sbx_run* run);
 
-/* Your word that the protected items are the whole state. sbx then calls the step only for real
+/* Declares that the protected items are the whole state. sbx then calls the step only for real
  * steps, in order, and needs no energy. The run is exact, but for a block tolerance. If it saves,
  * it needs declared inputs or a fingerprint. */
 sbx_status sbx_no_test_steps(sbx_run* run);
@@ -347,11 +347,11 @@ sbx_status sbx_no_test_steps(sbx_run* run);
  * with checkpoints off then takes no test steps. */
 sbx_status sbx_no_results(sbx_run* run);
 
-/* Your word that the body uses nothing of other runs, but for the frames and kept arrays that it
+/* Declares that the body uses nothing of other runs, but for the frames and kept arrays that it
  * reads while this run is open. The run then keeps its results when an earlier one changes. */
 sbx_status sbx_independent(sbx_run* run);
 
-/* Your word that the program fills a ghost cell before it reads it, also in its output and after
+/* Declares that the program fills a ghost cell before it reads it, also in its output and after
  * its loop. The run then resumes on other boxes, and sbx may set stale ghosts to NaN. */
 sbx_status sbx_no_stale_ghosts(sbx_run* run);
 

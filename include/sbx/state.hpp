@@ -164,7 +164,7 @@ struct Field {
   /// For an array that is no box, as `Fft::as_field` gives. It is then dense over these, and
   /// lossless, and `box` is unused.
   std::optional<Indices> indices{};
-  /// Your word that it is dense over `box`, though it has the size of an `Fft`'s spectrum.
+  /// Declares that it is dense over `box`, though it has the size of an `Fft`'s spectrum.
   bool in_space = false;
   Halo halo{};  ///< Of `values`, which then has the shape `halo.around(box.extent)`. `weights` has
                 ///< none.
@@ -207,7 +207,7 @@ struct Bytes {
   std::function<void(std::span<const std::byte>)> load;
   /// On as many ranks, each gets its own back whatever its box, with no `per_rank`.
   bool fits_any_box = false;
-  /// A log or a clock: it is saved and loaded, is never compared, and fits any box. It is your word
+  /// A log or a clock: it is saved and loaded, is never compared, and fits any box. It declares
   /// that no step or result depends on it.
   bool is_note = false;
   PerRank per_rank = PerRank::undeclared;

@@ -17,7 +17,7 @@ struct Verdict {
     balanced,   ///< Exact steps change the energy only by the reported losses.
     coda,       ///< The state faded when it was run on with no sources.
     twin,       ///< A step's noise gained no energy in more steps than the run has.
-    unbounded,  ///< It was not: steps were taken under `Options::block_tolerance`.
+    unbounded,  ///< It was not: steps were taken under `block_tolerance` or `Compress::round_off`.
   };
   Tier tier = Tier::pending;
   std::int64_t extra_steps = 0;  ///< Those of tiers that did not decide included.

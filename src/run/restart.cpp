@@ -95,6 +95,9 @@ std::string refusal(std::int64_t steps, const std::string& cause, const std::str
 }
 
 /// Sets the user's words, which count if any rank has them. Collective.
+/// `SBX_UPSTREAM` and `SBX_INDEPENDENT_RUNS` let a run go on after an earlier one has changed. They
+/// are unset since sbx cannot see whether its results rest on the old one. Set `redo` if they do,
+/// and `keep` or the other variable if they do not. See journal/one-result-id.md.
 void hear_words(const comm::Communicator& comm, bool is_declared, run::Requested& now) {
   const std::string text = base::environment_text("SBX_UPSTREAM");
   constexpr int kUnknown = 3;

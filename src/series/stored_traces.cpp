@@ -40,6 +40,9 @@ void for_each_record(const checkpoint::Catalog& catalog, const checkpoint::Manif
 }
 
 /// Release 0.5 of sbx-wave added terms only to its files, and its stores do not say whether it had.
+/// `SBX_RAW_TRACES` reads such a store's traces anyway. It is off since they have been 11% wrong
+/// near a source. Set it if that run had `positions = "nearest"`, which adds no terms. See
+/// journal/bugs/traces-of-0-5-without-their-near-field.md.
 void require_no_lost_terms(const checkpoint::Manifest& manifest) {
   constexpr std::byte kRecordOf05{13};
   const Buffer& record = manifest.summary.ledger;

@@ -152,3 +152,8 @@ Random histories checked the two declarations apart from those tests. One kind m
 ## The record of a run on separate machines
 
 `tests/bench/test_machines.py` checked that a table of stages leaves out the ranks of earlier starts. The record now drops those ranks as it is packed, so the test checks that there, and still reads the table. Nobody else has reviewed it.
+
+## Node numbers under a block tolerance
+
+`test_node_numbers_arrive_whole_under_a_block_tolerance` only swapped its field to and fro, so it sent the same bits in every second step. That is [two tables that take turns](bugs/repeated-tables.md), which are now exact. Its field is now damped by 1% a step.
+The check of the node numbers and the upper limit are the same. The error must now be over 1e-4, where any over 0 passed, since the damping rounds.

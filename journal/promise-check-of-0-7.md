@@ -56,7 +56,7 @@ Twenty machines give the tree a second level. With one killed, their traces were
 | Fault | State |
 | --- | --- |
 | After a saved scratch run in a new folder, a launcher's restart was refused and named `SBX_UPSTREAM`. 0.6 went on | Mended by "Let a restart go on after a scratch run with a new name". The script passes in the last pass |
-| With no test steps, a preloaded table of reals gets a field's noise in a step that leaves out an earlier call of its shape. The block's bound holds | Open: `table_in_a_fields_place`. A call is known by its place and arguments. Comparing its values' digest with the last step's might mend it |
+| With no test steps, a preloaded table of reals gets a field's noise in a step that leaves out an earlier call of its shape. The block's bound holds | [Mended](bugs/repeated-tables.md) |
 | A copy whose start is refused leaves a branch that no job archives, so the original ends with 70. 74b6a636 does the same | Open: `refused_copy_fails_the_original` |
 | In a chain of new folders, a node died in the last stage's second pass. The restart was stopped in an earlier stage, and gave 70, since that last stage was not archived | Open, with no script. Seen once |
 | A copy with its own archive had a rank die before its first run, retook its second stage, and was stopped. The same command, still with `copied`, was refused for want of its own archive | Open, with no script in the repository. Its seed repeats on two builds, but two stages with no fault do not show it |

@@ -189,6 +189,62 @@ TEST_P(Styles, CallsAfterAStepThatThrewAreExact) {
   exchanger.step([&] { EXPECT_GT(error_of(GetParam(), 2), 0); });
 }
 
+/// Takes steps under a bound on each block, with no test steps.
+class UnderBlockBounds : public Styles {
+ protected:
+  UnderBlockBounds() { exchanger.scale_noise_by_blocks(); }
+
+  /// One step, with a call for each of `phases`. Returns which of them had noise.
+  std::vector<bool> step(const std::vector<int>& phases) {
+    std::vector<bool> had_noise;
+    learn([&] {
+      for (const int phase : phases) had_noise.push_back(error_of(GetParam(), phase) > 0);
+    });
+    return had_noise;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Collective, UnderBlockBounds, testing::Values(by_alltoall));
+#ifdef WITH_FFTW
+INSTANTIATE_TEST_SUITE_P(Pairwise, UnderBlockBounds, testing::Values(by_fftw));
+#endif
+
+TEST_P(UnderBlockBounds, ATableIsExactInAnyPlace) {
+  constexpr int kTable = -1;
+  constexpr int kFirstStepsTable = -2;
+  step({0, kTable, kFirstStepsTable});
+  int field = 0;
+  while (field < 4) step({++field, kTable});
+  EXPECT_EQ(step({++field, kTable}), (std::vector{true, false}));
+  EXPECT_EQ(step({kTable}), std::vector{false});
+  EXPECT_FALSE(step({kTable, ++field})[0]);
+  EXPECT_EQ(step({kFirstStepsTable, kTable}), (std::vector{false, false}));
+  EXPECT_EQ(step({++field, kTable}), (std::vector{true, false}));
+}
+
+TEST_P(UnderBlockBounds, TablesThatTakeTurnsInOnePlaceAreExact) {
+  for (int n = 0; n < 12; ++n) EXPECT_EQ(step({n, -1 - n % 3}), (std::vector{n > 2, false})) << n;
+}
+
+TEST_P(UnderBlockBounds, AFieldThatIsSentAgainInTheNextStepIsCompressedBothTimes) {
+  for (int n = 0; n < 4; ++n) step({n, n + 1, n + 1});
+  for (int n = 4; n < 8; ++n) EXPECT_EQ(step({n, n + 1, n + 1}), std::vector(3, true)) << n;
+}
+
+TEST_F(Takeover, AStepOfANewKindLendsNoPlanToItsLaterCalls) {
+  exchanger.scale_noise_by_blocks();
+  int phase = 0;
+  while (phase < 4) learn([&] { error_of(by_alltoall, ++phase); });
+  const auto odd_step = [&] {
+    const Step in(exchanger);
+    const Values from(size_of(), std::sqrt(++phase + 0.5));
+    Values to(from.size());
+    MPI_Alltoall(from.data(), 1, MPI_DOUBLE, to.data(), 1, MPI_DOUBLE, MPI_COMM_WORLD);
+    return error_of(by_alltoall, phase);
+  };
+  EXPECT_EQ(odd_step(), 0);
+  EXPECT_GT(odd_step(), 0);
+}
+
 TEST_F(Takeover, SeesATransposeBetweenStepsAndLeavesItExact) {
   learn([] { error_of(by_alltoall, 0); });
   EXPECT_TRUE(exchanger.sends_in([] { EXPECT_EQ(error_of(by_alltoall, 1), 0); }));

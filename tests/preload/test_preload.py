@@ -143,14 +143,14 @@ def test_node_numbers_arrive_whole_in_test_steps(tmp_path: Path, compress: str) 
         mpirun([PYTHON, "-c", program, tmp_path, compress, last_step], (1, 1), env=PRELOAD)
 
 
-# It sends node numbers in the same call as its field, which it moves to the other rank.
+# It sends node numbers in the same call as its field, which it damps and moves to the other rank.
 BESIDE_THE_FIELD = """
     del os.environ["SBX_STORE"]
     u = np.random.default_rng(comm.rank).normal(size=(16, 32, 32)).astype(words[0]) * 1e4
     first, nodes = u.copy(), np.arange(100001, 100257).reshape(2, -1).astype(u.dtype)
     def step(n):
         comm.Alltoall(sent := np.concatenate([u.reshape(2, -1), nodes], 1), got := 0 * sent)
-        u[...] = got[:, :-128].reshape(u.shape)
+        u[...] = 0.99 * got[:, :-128].reshape(u.shape)
         assert (got[:, -128:] == nodes[comm.rank]).all()
     with sbx.exit_on_error(), sbx.Run(comm, steps=30, compress="always", block_tolerance=1e-3,
                                       progress=False) as run:
@@ -158,7 +158,7 @@ BESIDE_THE_FIELD = """
         if "untested" in words:
             run.no_test_steps()
         run.solve(step, lambda: float(np.sum(u * u)))
-        assert 0 < np.linalg.norm(u - first) < 1e-2 * np.linalg.norm(first)"""
+        assert 1e-4 < np.linalg.norm(u / 0.99**30 - first) / np.linalg.norm(first) < 1e-2"""
 
 
 @needs_open_mpi
@@ -199,6 +199,36 @@ def test_with_no_test_steps_late_fields_and_odd_steps_are_compressed(tmp_path: P
     assert taken == list(range(60)) and all(lossy[40:]), lossy"""
     result = mpirun([PYTHON, "-c", PRELUDE + program, tmp_path], (1, 1), env=PRELOAD)
     assert "no exchange" not in result.stderr
+
+
+@needs_open_mpi
+@pytest.mark.parametrize("tests", ["tested", "untested"])
+def test_a_table_in_a_fields_place_is_exact(tmp_path: Path, tests: str) -> None:
+    """Both go by strided types. From step 10, each fifth step leaves the field out."""
+    program = """
+    u, tables_error, fields_error = np.zeros((3, 16, 32, 32), np.float32)
+    table = np.sin(0.01 * np.arange(u.size, dtype=u.dtype)).reshape(u.shape)
+    halves = [MPI.FLOAT.Create_subarray(u.shape, (16, 16, 32), (0, at, 0)).Commit()
+              for at in (0, 16)]
+    def swapped(sent):
+        comm.Alltoallw([sent, halves], [got := np.empty_like(sent), halves])
+        return got
+    def step(n):
+        u[...] += table * np.float32(np.cos(n))
+        if n < 10 or n % 5:
+            fields_error[...] = swapped(swapped(u)) - u
+        half = table[:, 16 * comm.rank:][:, :16]
+        tables_error[...] += abs(swapped(table) - np.concatenate([half, half], 1))
+    with sbx.exit_on_error(), sbx.Run(comm, steps=24, compress="always", block_tolerance=1e-3,
+                                      progress=False) as run:
+        for name, array in ("u", u), ("table", tables_error), ("field", fields_error):
+            run.protect_field(name, array, (32, 32, 32), ((16 * comm.rank, 0, 0), u.shape))
+        run.no_inputs()
+        if "untested" in words:
+            run.no_test_steps()
+        run.solve(step, lambda: float(np.sum(u * u)))
+    assert fields_error.any() and not tables_error.any()"""
+    mpirun([PYTHON, "-c", PRELUDE + program, tmp_path, tests], (1, 1), env=PRELOAD)
 
 
 OTHER_MPI = "libmpich.so.12"

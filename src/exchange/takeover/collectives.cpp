@@ -106,33 +106,35 @@ std::unique_ptr<Pipeline> Collectives::plan_for(const Layout& layout, const Ball
                                    .all_take_part = (ballot.flags & Ballot::part_of_run) == 0});
 }
 
-bool Collectives::take(const AllToAll& call, bool wanted) {
-  const auto found = script_.find({call.comm_serial, calls_[call.comm_serial]++});
-  if (strayed_.contains(call.comm_serial)) return take_stray(call);
+bool Collectives::take(const AllToAll& call, bool wanted, bool is_repeat) {
+  const Place place{call.comm_serial, calls_[call.comm_serial]++};
+  if (strayed_.contains(call.comm_serial)) return take_stray(call, place, is_repeat);
+  const auto found = script_.find(place);
   if (found == script_.end()) return false;
   Scripted& scripted = found->second;
   const bool as_scripted = scripted.arguments == arguments_of(call);
   if (as_scripted) ++matched_;
   if (wanted) {
-    return exchange(call, as_scripted, scripted) ||
-           (strayed_.contains(call.comm_serial) && take_stray(call));
+    return exchange(call, as_scripted, is_repeat, scripted) ||
+           (strayed_.contains(call.comm_serial) && take_stray(call, place, is_repeat));
   }
   if (as_scripted) scripted.plan->framer().count_bypass();
   return false;
 }
 
-bool Collectives::take_stray(const AllToAll& call) {
+bool Collectives::take_stray(const AllToAll& call, Place place, bool is_repeat) {
   const auto alike = alike_.find(key_of(call, planner_->context().comm.rank()));
-  if (alike == alike_.end()) return false;
+  if (alike == alike_.end() || known_strays_.emplace(place, alike->first).second) return false;
   const auto unused = std::ranges::find(alike->second, false, &Scripted::is_used);
   return unused != alike->second.end() &&
-         exchange(call, (*unused)->arguments == arguments_of(call), **unused);
+         exchange(call, (*unused)->arguments == arguments_of(call), is_repeat, **unused);
 }
 
 // A rank knows only its own arguments, so the ranks vote. A vote takes several trips between
 // machines, so those whose arguments are the script's go ahead meanwhile. If any rank's are not,
 // MPI makes the call after all; such ranks first see the exchange through, on zeros.
-bool Collectives::exchange(const AllToAll& call, bool as_scripted, Scripted& scripted) {
+bool Collectives::exchange(const AllToAll& call, bool as_scripted, bool is_repeat,
+                           Scripted& scripted) {
   Pipeline& plan = *scripted.plan;
   FixedValues* fixed = scripted.fixed;
   const Layout& layout = plan.framer().layout();
@@ -145,8 +147,8 @@ bool Collectives::exchange(const AllToAll& call, bool as_scripted, Scripted& scr
   const bool is_real = !planner_->context().local && !has_test_noise(&plan);
   const auto [has_indices, has_others] =
       as_scripted && is_real ? indices_and_others(call) : std::pair(false, true);
-  std::array<int, 5> votes{as_scripted ? 1 : 0, as_scripted ? 0 : 1, 0, has_indices ? 1 : 0,
-                           has_others ? 1 : 0};
+  std::array<int, 6> votes{as_scripted ? 1 : 0, as_scripted ? 0 : 1, 0,
+                           has_indices ? 1 : 0, has_others ? 1 : 0,  is_repeat ? 0 : 1};
   Buffer others;
   if (as_scripted && fixed != nullptr) {
     others.assign(from.begin(), from.end());
@@ -159,7 +161,8 @@ bool Collectives::exchange(const AllToAll& call, bool as_scripted, Scripted& scr
     plan.finish();
   }
   vote.wait();
-  const auto [ayes, noes, with_new_fixed_values, with_indices, with_others] = votes;
+  const auto [ayes, noes, with_new_fixed_values, with_indices, with_others, with_new_values] =
+      votes;
   scripted.is_used = ayes > 0;
   if (noes > 0 && planner_->context().relative_noise && !planner_->context().local)
     strayed_.insert(call.comm_serial);
@@ -169,7 +172,9 @@ bool Collectives::exchange(const AllToAll& call, bool as_scripted, Scripted& scr
     plan.start(zeros, unwanted);
     plan.finish();
   }
-  if (noes > 0 || (with_indices > 0 && with_others == 0)) return false;
+  // A call of zeros has arrived exactly.
+  const bool is_table = with_others > 0 ? with_new_values == 0 : with_indices > 0;
+  if (noes > 0 || is_table) return false;
   if (fixed != nullptr) {
     if (with_new_fixed_values > 0) planner_->context().traffic.bytes_sent += fixed->send(call.comm);
     fixed->put_into(call.to);

@@ -29,9 +29,9 @@ class Collectives {
   /// Notes a call for `adopt`. `members` are its communicator's ranks in the run. Collective over
   /// the call.
   void note(const AllToAll& call, std::span<const int> members);
-  /// Returns whether it made the exchange, which it tries only if `wanted`. Collective over the
-  /// call.
-  bool take(const AllToAll& call, bool wanted);
+  /// Returns whether it made the exchange, which it tries only if `wanted`. A call that
+  /// `is_repeat` on all ranks is left to MPI. Collective over the call.
+  bool take(const AllToAll& call, bool wanted, bool is_repeat);
   /// Collective. Makes the calls noted in this step the script.
   void adopt();
   /// Returns how the step departed from the script.
@@ -61,8 +61,8 @@ class Collectives {
   std::unique_ptr<Pipeline> plan_for(const Layout& layout, const Ballot& ballot);
   static Key key_of(const AllToAll& call, int rank);
   void group_alike();
-  bool exchange(const AllToAll& call, bool as_scripted, Scripted& scripted);
-  bool take_stray(const AllToAll& call);
+  bool exchange(const AllToAll& call, bool as_scripted, bool is_repeat, Scripted& scripted);
+  bool take_stray(const AllToAll& call, Place place, bool is_repeat);
 
   Planner* planner_;
   std::vector<Noted> noted_;  ///< By line.
@@ -75,6 +75,8 @@ class Collectives {
   /// script, as for a diagnostic's transposes, a call may take any plan with its arguments.
   std::map<Key, std::vector<Scripted*>> alike_;
   std::set<std::uint64_t> strayed_;  ///< The communicators on which this step has.
+  /// The stray calls so far. The first of a kind stays with MPI, since it may be a new table's.
+  std::set<std::pair<Place, Key>> known_strays_;
   std::vector<std::unique_ptr<Pipeline>> plans_;
   std::size_t matched_ = 0;
   bool whole_run_ = true;

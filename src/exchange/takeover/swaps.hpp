@@ -25,8 +25,8 @@ class Swaps {
   void begin_step(bool wanted);
   /// Notes a swap for `adopt`. Collective over its two ends.
   void note(const Swap& swap, int peer);
-  /// Returns whether it made the swap.
-  bool take(const Swap& swap, int peer);
+  /// Returns whether it made the swap. It sends the values with no noise if they are a repeat.
+  bool take(const Swap& swap, int peer, bool is_repeat);
   /// Collective. Makes the swaps noted in this step the script.
   void adopt();
   /// Returns how the step departed from the script.

@@ -173,22 +173,33 @@ bool Takeover::covers(MPI_Comm comm, std::uint64_t comm_serial) {
   return !known->second.empty();
 }
 
+bool Takeover::with_repeats(const auto& call, const auto& take) {
+  // Under a run's tolerance, test steps repeat their values on purpose, and the verdict covers all.
+  if (!context_->relative_noise || context_->local) return take(false);
+  const std::uint64_t values = values_of(call);
+  const bool is_taken = take(repeats_.must_be_exact(values, context_->steps_begun));
+  repeats_.note(values, context_->steps_begun, is_taken);
+  return is_taken;
+}
+
 bool Takeover::all_to_all(const AllToAll& call) {
   const base::DefaultArithmetic arithmetic;
-  if (surveyed_step_) {
-    collectives_.survey(call, *surveyed_step_);
-    return false;
-  }
-  if (watching_) collectives_.watch(call);
-  if (listening_) collectives_.note(call, members_.at(call.comm_serial));
-  return collectives_.take(call, wanted_);
+  return with_repeats(call, [&](bool is_repeat) {
+    if (surveyed_step_) {
+      collectives_.survey(call, *surveyed_step_);
+      return false;
+    }
+    if (watching_) collectives_.watch(call);
+    if (listening_) collectives_.note(call, members_.at(call.comm_serial));
+    return collectives_.take(call, wanted_, is_repeat);
+  });
 }
 
 bool Takeover::swap(const Swap& call) {
   const base::DefaultArithmetic arithmetic;
   const int peer = members_.at(call.comm_serial).at(call.peer);
   if (listening_) swaps_.note(call, peer);
-  return swaps_.take(call, peer);
+  return with_repeats(call, [&](bool is_repeat) { return swaps_.take(call, peer, is_repeat); });
 }
 
 void Takeover::wait(MPI_Request& request) {

@@ -11,6 +11,7 @@
 
 #include "exchange/takeover/calls.hpp"
 #include "exchange/takeover/collectives.hpp"
+#include "exchange/takeover/repeats.hpp"
 #include "exchange/takeover/swaps.hpp"
 
 namespace sbx::exchange {
@@ -41,6 +42,8 @@ class Takeover final : public StepCalls {
   void wait(MPI_Request& request) override;
 
  private:
+  /// Returns `take(must_be_exact)`, which says whether it made the call, and notes the values.
+  bool with_repeats(const auto& call, const auto& take);
   void adopt();
   void report();
   void warn_if_idle();
@@ -49,6 +52,7 @@ class Takeover final : public StepCalls {
   Preload* preload_;
   Collectives collectives_;
   Swaps swaps_;
+  Repeats repeats_;
   std::vector<Pipeline*> plans_;
   /// Each rank of a communicator as a rank of the run, by its serial number. Empty if one is not.
   std::map<std::uint64_t, std::vector<int>> members_;

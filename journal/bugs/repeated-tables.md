@@ -1,0 +1,30 @@
+# A fixed table got a field's noise under a block tolerance
+
+**How it showed.** Under the preload library, each step sent a field and then a table of the same shape. From step 10, each fifth step left the field out. The table was then off by the block's bound, with exit code 0.
+
+**Cause.** A call was known by its place in the step and its arguments, and what the survey had found of a place was taken for all that came there. The same cause had four more forms:
+
+- Two tables that take turns in one place looked like a field to the survey.
+- A step that had left its script lent a field's plan to any later call of that shape.
+- FFTW's pairwise swaps had no survey at all.
+- Test steps did not help, since they do not reach the odd steps.
+
+**Fix.** The values decide, in every call. Each rank takes a digest of what it sends, and remembers it for 50,000 to 100,000 calls. If all ranks repeat values of an earlier step, MPI makes the call. That is one more number in the vote that the call has anyway.
+A swap has no vote, so its sender codes a repeated block losslessly. A stray call is lent a plan only if an earlier step had one with the same place and arguments, so a table that is new in a new kind of step is exact from the first.
+
+New values that got noise may get it in the next step too. Otherwise a solver that transposes a field at the end of a step and at the start of the next would lose that call's compression, and such values are no longer whole anyway.
+
+**What no program can tell apart.** Take a step that sends values which were never sent before, with the place and the arguments of a field's call. In one program they are a table, and in another the field has come to hold them.
+Both have made the same MPI calls with the same bytes up to then, and the call must return. Whatever keeps the first exact sends every field raw. So that is a stated limit, and the block's bound holds in it. The declaration that ends it is the call itself: integers and non-blocking calls never get noise.
+
+| Not chosen | Why |
+| --- | --- |
+| Compare with the last step's digests only | It misses a table that only some steps send |
+| Know a call by its return addresses or its array's | A guess. Libraries pack every transpose into one work array, and all of Python's calls have one stack |
+| Each rank spares its own repeated values, with no vote | A rank whose part of a field is at rest would send it losslessly, and hold up all the others |
+| Take a step again once its count of calls shows that it was odd | It needs a copy of the state in each step, and a program with no test steps may write files in its step |
+| Compress only if the user declares that all steps make the same calls | Incompact3d's do not |
+
+**Cost.** One pass of XXH3 over what a call sends, and about 4 MB a rank in a long run. A field that returns to the very bits of two or more steps ago is taken for a table, and goes by MPI after its lossy exchange.
+
+**Tests.** `UnderBlockBounds.*`, `Takeover.AStepOfANewKindLendsNoPlanToItsLaterCalls` and `test_a_table_in_a_fields_place_is_exact`.

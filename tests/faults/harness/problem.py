@@ -50,7 +50,7 @@ class Problem:
         """A closed box keeps every error, and the seed draws its medium."""
         workload = Workload("box", grid, random_medium(1500, 4500, 0), FOUR_SHOTS, 1, 1,
                             steps=STEPS, precision=precision)
-        return Problem._solved(workload.write(folder, seed), STEPS, {**KEYS, **keys}, laplacian)
+        return Problem.solved(workload.write(folder, seed), STEPS, {**KEYS, **keys}, laplacian)
 
     @staticmethod
     def series(folder: Path, seed: int, laplacian: str) -> "Problem":
@@ -68,15 +68,15 @@ class Problem:
         folder.mkdir()
         step = SHADOW.share_of_stable_step * SHADOW.keys["steps"] / TURN
         case = replace(SHADOW, keys=SHADOW.keys | {"steps": TURN}, share_of_stable_step=step)
-        return Problem._solved(case.write(folder), TURN, SHADOW_KEYS, laplacian)
+        return Problem.solved(case.write(folder), TURN, SHADOW_KEYS, laplacian)
 
     @staticmethod
     def hard(folder: Path, case: str, laplacian: str) -> "Problem":
         folder.mkdir()
-        return Problem._solved(HARD[case].write(folder), STEPS, {**KEYS, "steps": STEPS}, laplacian)
+        return Problem.solved(HARD[case].write(folder), STEPS, {**KEYS, "steps": STEPS}, laplacian)
 
     @staticmethod
-    def _solved(run_file: Path, steps: int, keys: Mapping[str, object],
+    def solved(run_file: Path, steps: int, keys: Mapping[str, object],
                 laplacian: str) -> "Problem":
         folder = run_file.parent
         problem = Problem(run_file, folder / "reference", Medium.of(run_file), steps, keys,

@@ -56,7 +56,8 @@ def main() -> int:
     given = parser.parse_args()
 
     folder = given.folder.resolve()
-    workload = Workload("box", tuple(given.grid), random_medium(1500, 4500, 0), FOUR_SHOTS, 1, 1,
+    x, y, z = given.grid
+    workload = Workload("box", (x, y, z), random_medium(1500, 4500, 0), FOUR_SHOTS, 1, 1,
                         steps=BUDGET_STEPS)
     problem = Problem.solved(workload.write(folder / "problem", given.seed), BUDGET_STEPS, KEYS,
                              "fft")

@@ -77,7 +77,7 @@ class Problem:
 
     @staticmethod
     def solved(run_file: Path, steps: int, keys: Mapping[str, object],
-                laplacian: str) -> "Problem":
+               laplacian: str) -> "Problem":
         folder = run_file.parent
         problem = Problem(run_file, folder / "reference", Medium.of(run_file), steps, keys,
                           laplacian)

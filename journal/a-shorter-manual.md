@@ -14,7 +14,7 @@ By the time of the rewrite, `cat docs/*.md | wc -w` had grown from 0.6's 23,026 
 | The library's reference, rewritten; with a new page on choosing, and a glossary twice as long | 1,300 fewer |
 | Figures of older versions removed, and the list of benchmarks moved to bench/README.md | 850 fewer |
 
-That left 22,667 words, and new pages on exports and plans took it back to about 23,300. **The target is missed.**
+That left 22,667 words, and new pages on exports and plans took it back to about 23,300. That missed the target.
 
 ## What was dropped
 
@@ -34,3 +34,28 @@ Only mechanisms that change nothing that a user does or can rely on. Other journ
 ## A wrong guess
 
 We expected repetition to be most of the excess. It was under a tenth. The pages were already terse, and plain words are often longer than our own: "output callback" for "body".
+
+## The second try
+
+That conclusion was too hopeless. The first rewrite had treated the manual as the only reference, so it repeated the public headers and `--help`, and it still explained many mechanisms. A second one reached the target.
+
+| | Before | After |
+| --- | --- | --- |
+| `cat docs/*.md \| wc -w` | 22,980 | 17,540 |
+| Only the words with a letter or a digit, so no table's bars | 20,630 | 16,040 |
+
+They fell by 24% and 22%, so the gain is no trick of the tables. No page was merged or moved, and scaling.md and performance.md were left alone. Three kinds of text went:
+
+1. **Tables that a header or `--help` already had:** the options, the members of `Solver`, `Symbol`, `Geometry`, `Bytes` and a series, the norms, a stream's calls, and the options of `sbx node`, `export` and `plan`. Each page now links its header. A Python or Fortran user pays for this by reading a C++ header.
+2. **How and why,** where a user can neither act on it nor rely on it.
+3. **Figures of 0.5,** such as the errors of its plans.
+
+We also say "output callback" for "body", and the headers say "declares" for "your word".
+
+### The check
+
+[The promises and limits](promises-of-the-manual.md) lists what each page promised, and where that stands now.
+A script also split the old manual into its 1,473 sentences and rows. For 1,035, one paragraph of a draft had seven tenths of their words, and for 76 a header or `--help` did. We read the other 362 against the draft, but for those of plan.md, which was rewritten.
+A second script listed every name and number that a page had lost. Shared words can hide a changed condition, so neither proves anything about the 1,111.
+
+The two found about 45 things that the draft should not have dropped, and they are back. Among them: that faint traces have no limit of their own, that a job on fewer machines than copies is refused, which declarations are trusted, and that `Run::pair` needs values that serve nothing else. **A rewrite by a writer who means to keep every limit still loses some,** so such a check is worth its time.

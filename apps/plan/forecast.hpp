@@ -1,4 +1,4 @@
-// Predicts a run from its solver and its machines. docs/plan.md gives the model.
+// Predicts a run from its solver and its machines. docs/plan.md gives its errors.
 #pragma once
 
 #include <cstdint>

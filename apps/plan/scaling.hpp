@@ -1,4 +1,4 @@
-// Predicts a run from trials of the same program. docs/plan.md gives the model.
+// Predicts a run from trials of the same program. journal/plans-from-trials.md gives the model.
 #pragma once
 
 #include <optional>

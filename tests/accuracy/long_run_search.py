@@ -7,7 +7,6 @@ trace. So the receiver reads the node that errs most together with an ordinary o
 hides the other's at first. Its tone is then set once to put the error just over the limit, where
 the audit must fail. And it is set once far louder, where the audit may end early.
 """
-import json
 import math
 import sys
 from random import Random
@@ -15,8 +14,8 @@ from typing import Any
 
 import numpy as np
 
-from tests.accuracy.one_mode_search import (FAMILIES, LIMIT, TONE, Sheet, comm, log_uniform,
-                                            solve)
+from tests.accuracy.one_mode_search import (FAMILIES, LIMIT, TONE, Sheet, log_uniform,
+                                            search, solve)
 
 
 def judge(seed: int) -> dict[str, Any]:
@@ -47,15 +46,5 @@ def judge(seed: int) -> dict[str, Any]:
                    "steps_taken": sheet.steps_taken}
 
 
-def main(first_seed: int, count: int) -> int:
-    worst = 0.0
-    for seed in range(first_seed, first_seed + count):
-        line = judge(seed)
-        worst = max(worst, line["error"])
-        if comm.rank == 0:
-            print(json.dumps(line), flush=True)
-    return int(worst > 1)
-
-
 if __name__ == "__main__":
-    sys.exit(main(*map(int, sys.argv[1:])))
+    sys.exit(search(judge, *map(int, sys.argv[1:])))

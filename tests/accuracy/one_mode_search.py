@@ -11,6 +11,7 @@ clean tone, just loud enough to put the first run's error a little over the limi
 import json
 import math
 import sys
+from collections.abc import Callable
 from random import Random
 from typing import Any
 
@@ -156,10 +157,10 @@ def judge(seed: int) -> dict[str, Any]:
                    "error": after}
 
 
-def main(first_seed: int, count: int) -> int:
+def search(judged: Callable[[int], dict[str, Any]], first_seed: int, count: int) -> int:
     worst = 0.0
     for seed in range(first_seed, first_seed + count):
-        line = judge(seed)
+        line = judged(seed)
         worst = max(worst, line["error"])
         if comm.rank == 0:
             print(json.dumps(line), flush=True)
@@ -167,4 +168,4 @@ def main(first_seed: int, count: int) -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main(*map(int, sys.argv[1:])))
+    sys.exit(search(judge, *map(int, sys.argv[1:])))

@@ -41,10 +41,10 @@ That conclusion was too hopeless. The first rewrite had treated the manual as th
 
 | | Before | After |
 | --- | --- | --- |
-| `cat docs/*.md \| wc -w` | 22,980 | 17,540 |
-| Only the words with a letter or a digit, so no table's bars | 20,630 | 16,040 |
+| `cat docs/*.md \| wc -w` | 22,980 | 17,630 |
+| Only the words with a letter or a digit, so no table's bars | 20,630 | 16,130 |
 
-They fell by 24% and 22%, so the gain is no trick of the tables. No page was merged or moved, and scaling.md and performance.md were left alone. Three kinds of text went:
+They fell by 23% and 22%, so the gain is no trick of the tables. No page was merged or moved, and scaling.md and performance.md were left alone. Three kinds of text went:
 
 1. **Tables that a header or `--help` already had:** the options, the members of `Solver`, `Symbol`, `Geometry`, `Bytes` and a series, the norms, a stream's calls, and the options of `sbx node`, `export` and `plan`. Each page now links its header. A Python or Fortran user pays for this by reading a C++ header.
 2. **How and why,** where a user can neither act on it nor rely on it.
@@ -59,3 +59,4 @@ A script also split the old manual into its 1,473 sentences and rows. For 1,035,
 A second script listed every name and number that a page had lost. Shared words can hide a changed condition, so neither proves anything about the 1,111.
 
 The two found about 45 things that the draft should not have dropped, and they are back. Among them: that faint traces have no limit of their own, that a job on fewer machines than copies is refused, which declarations are trusted, and that `Run::pair` needs values that serve nothing else. **A rewrite by a writer who means to keep every limit still loses some,** so such a check is worth its time.
+A last reading for changed conditions mended 21 more sentences. The worst had weakened a promise: it let a block's cap rise in any short run, where only a looser tolerance can raise it.

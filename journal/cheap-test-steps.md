@@ -54,7 +54,25 @@ I took both looks on 96 x 96 x 64 cells and 4 ranks, with one source and speeds 
 | A soft block in rock | 8 to 699 | 248 to 2.6 | 0.23 to 0.26 | 0.25 to 0.30 | Star |
 
 The first row is the old trap, 34 times over. But it is 600 times under the bound. In the main job k was 46, 33, 20 and 2.8, and no look needed whole blocks.
-The bound takes the operator's input to be spread as the state is. A weight that is large only where the field is could beat it, by up to a block's cross-section. The margin is the factor of 8 to the whole slack, and what the table shows.
+
+#### A weighted input
+
+The bound takes the operator's input to be spread as the state is. I tried to beat it with `v += c lap(w u)` on 96 x 96 x 48 cells. The field sat in a slow ball with a weight `w`, and the other rank's half was stiff.
+I set `round_off` to 0.5, where 8 is the default, and took each look both ways.
+
+| Ball's radius; `w`; its stiffness over the rest's | Whole blocks' residual over the bound | Over the star's |
+| --- | --- | --- |
+| 18; 16; 0.01 | 0.0001 | 1.4 |
+| 6; 64; 0.1 | 0.013 | 1.3 |
+| 3; 32; 0.01 | 0.05 | 3.4 |
+| 1; 256; 0.01 | 0.08 | 1.0, and 4.9 later |
+| 3; 128; 0.01 | **3.0** | 1.0 |
+
+So the bound can be false, and the star can read a fifth of the truth. I found no run with both, and no wrong answer. A slow ball hides round-off from the star, but it also raises what a white state foresees, and most heavier balls failed the test of linearity.
+By my estimate a field of 60 cells across on a grid of 500 could do both.
+
+Now the star's look counts only if each input of an operator has the checksum of a protected array, as the step began. Otherwise whole blocks decide, as in 0.6. That costs such a solver three steps by the star in each look, and `sbx-wave` nothing.
+It includes a staggered scheme, whose second input has been updated. To bound that one, the loudest plane of each input would have to be held against its faintest on a white state, for one more test step.
 
 | Another bound | Why it lost |
 | --- | --- |

@@ -94,7 +94,8 @@ Sighting look(Trial& trial, const Identity& identity, const Findings& findings,
                     1e-3 * ledger.limit() / square(static_cast<double>(ledger.terms().steps));
   const auto is_charged = [&] { return seen.all <= seen.charged_round_off + seen.negligible; };
   // A rough step spoils such data as indices, which is no error of the run's.
-  if ((is_rough || by_short_route) && !is_charged())
+  if (((is_rough || by_short_route) && !is_charged()) ||
+      (by_short_route && !residual.read_the_state()))
     seen.all = residual.take(0, stretch.highest_allowance);
   if (is_charged()) return seen;
   // A source on a clock of the solver's own looks like error, and a second pass would lack it.

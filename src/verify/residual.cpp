@@ -2,15 +2,37 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
+#include <memory>
 #include <numeric>
 #include <optional>
 #include <utility>
 
+#include "base/checksum.hpp"
 #include "record/allotment.hpp"
 #include "verify/step_checks.hpp"
 
 namespace sbx::run {
 namespace {
+
+/// The checksums of the operators' inputs, while a step is heard.
+thread_local std::vector<std::uint64_t>* heard_inputs = nullptr;
+
+/// Whether the operators of `step` have inputs, and all are among the arrays that it began with.
+/// Only those count whose `round_off` is known.
+bool reads_only(State& state, std::span<const double> round_off,
+                const std::function<void()>& step) {
+  std::vector<std::uint64_t> arrays;
+  state.for_each([&](auto values, std::size_t array) {
+    if (round_off[array] > 0) arrays.push_back(base::checksum(std::as_bytes(values)));
+  });
+  std::vector<std::uint64_t> inputs;
+  const auto stop = [](auto* /*heard*/) { heard_inputs = nullptr; };
+  const std::unique_ptr<decltype(inputs), decltype(stop)> hearing(heard_inputs = &inputs, stop);
+  step();
+  const auto is_array = [&](std::uint64_t input) { return std::ranges::count(arrays, input) > 0; };
+  return !inputs.empty() && std::ranges::all_of(inputs, is_array);
+}
 
 /// The highest mean square of any line through this rank's box, or of any plane.
 template <class T>
@@ -56,9 +78,18 @@ Residual::Residual(Trial& trial, const Identity& identity, const Findings& findi
   if (findings.linear_in_sources) trial.silence(identity.typical_step);
 }
 
-void Residual::take_real_step(double scale) {
+void Residual::note_input(std::span<const std::byte> values) {
+  if (heard_inputs != nullptr) heard_inputs->push_back(base::checksum(values));
+}
+
+bool Residual::read_the_state() const { return trial_->subject().comm->all(has_read_the_state_); }
+
+void Residual::load_real_state(double scale) {
   trial_->load_real_state();
   trial_->state().scale(scale);
+}
+
+void Residual::take_real_step() {
   findings_->linear_in_sources ? trial_->advance(amplitudes_) : trial_->step(n_);
 }
 
@@ -72,7 +103,8 @@ double Residual::take(int draw, double allowance, bool is_rough) {
   const double high = low + nudge;
   Allotment allotment(trial_->exchanger(), findings_->costs);
 
-  take_real_step(low);
+  load_real_state(low);
+  has_read_the_state_ = reads_only(state, findings_->round_off, [this] { take_real_step(); });
   foreseen_round_off_ =
       findings_->report_unit *
       subject.comm->all_reduce(state.highest_squares(findings_->round_off), MPI_SUM);
@@ -81,7 +113,8 @@ double Residual::take(int draw, double allowance, bool is_rough) {
   // It is aside once more, so that the next step has the same noise.
   trial_->exchanger().aside([&] {
     allotment.inject(noise, Allotment::Shaped::yes);
-    take_real_step(high);
+    load_real_state(high);
+    take_real_step();
   });
   sum->add_to_state(-1);
   sum.emplace(state, *subject.checkpointer);

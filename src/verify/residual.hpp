@@ -3,7 +3,9 @@
 // journal/ledger-against-real-steps.md.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "record/findings.hpp"
@@ -25,15 +27,22 @@ class Residual {
   /// compressed, which can only raise the result.
   double take(int draw, double allowance, bool is_rough = false);
   /// For the present state: a bound on the round-off that the operators add by whole blocks, over
-  /// the foreseen round-off. The highest of all ranks' holds.
+  /// the foreseen round-off. The highest of all ranks' holds, and only if the operators
+  /// `read_the_state`.
   double most_by_whole_blocks();
+  /// Whether each input of a lossy route had the values of a protected array, as the last `take`
+  /// began. A weight could put all of an input where little of the state is.
+  [[nodiscard]] bool read_the_state() const;
+  /// It is not collective, and does nothing outside a `take`.
+  static void note_input(std::span<const std::byte> values);
   /// Of what the state holds.
   double energy();
   /// What the findings make of the round-off in that step.
   [[nodiscard]] double foreseen_round_off() const { return foreseen_round_off_; }
 
  private:
-  void take_real_step(double scale);
+  void load_real_state(double scale);
+  void take_real_step();
 
   Trial* trial_;
   const Identity* identity_;
@@ -41,6 +50,7 @@ class Residual {
   std::int64_t n_;
   std::vector<double> amplitudes_;
   double foreseen_round_off_ = 0;
+  bool has_read_the_state_ = false;  ///< On this rank.
 };
 
 }  // namespace sbx::run

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "pond.hpp"
+#include "run/access.hpp"
 #include "sbx/fft.hpp"
 
 namespace sbx::test {
@@ -45,13 +46,13 @@ class Tank {
     };
     solver.advance = [this, damping, is_one_cell](auto amplitudes) {
       ++calls;
-      laplacian_.apply(u_, force_);
+      laplacian_.apply(weighted(), force_);
       const auto source = static_cast<float>(amplitudes[0]);
       for (std::size_t i = 0; i < u_.size(); ++i) {
         float push = i == 3 ? source : i == 4 ? -source : 0;
         if (is_one_cell ? i == 60 : i % 32 >= 24) push -= damping * v_[i];
         const double before = v_[i];
-        v_[i] += push + (i == 60 ? speed2_of_a_cell : kSpeed2) * force_[i];
+        v_[i] += push + (i == 60 ? speed2_of_a_cell : kSpeed2) * force_[i] / weight;
         u_[i] += v_[i];
         net_input_ += (before + v_[i]) * push / kSpeed2;
       }
@@ -85,8 +86,15 @@ class Tank {
   float damage = 0;  ///< Of the next step.
   float speed2_of_a_cell = kSpeed2;
   int calls = 0;
+  float weight = 1;  ///< Of the operator's input, which is a copy.
 
  private:
+  [[nodiscard]] std::vector<float> weighted() const {
+    std::vector<float> copy = u_;
+    for (float& value : copy) value *= weight;
+    return copy;
+  }
+
   static constexpr float kSpeed2 = 0.05F;
 
   Box box_;
@@ -150,6 +158,25 @@ TEST(Strides, ASaveSeesABodysSlightEditOfOneCell) {
     }
     EXPECT_EQ(failure.empty(), factor == 1) << failure;
     EXPECT_EQ(failure.find("changed between") != std::string::npos, factor > 1) << failure;
+  }
+}
+
+// The state bounds the round-off of whole blocks only if it is what they carry.
+TEST(Looks, GoByWholeBlocksIfAnOperatorsInputIsNotTheState) {
+  for (const float weight : {1.0F, 2.0F}) {
+    Tank tank(long_budget(), 0);
+    tank.weight = weight;
+    int whole_steps = 0;
+    bool is_among_steps = false;
+    tank.solver.after_step = [&](std::int64_t done) { is_among_steps = done < kSteps; };
+    tank.solver.advance = [&, own = tank.solver.advance](auto sources) {
+      const exchange::Exchanger& exchanger = run::exchanger_of(tank.run);
+      const bool is_whole = !exchanger.takes_lossy_routes() && !exchanger.is_local();
+      if (is_among_steps && run::in_test_step() && is_whole) ++whole_steps;
+      own(sources);
+    };
+    EXPECT_EQ(tank.solve().steps_given_up, 0);
+    EXPECT_EQ(whole_steps > 0, weight != 1) << whole_steps;
   }
 }
 

@@ -157,3 +157,7 @@ Random histories checked the two declarations apart from those tests. One kind m
 
 `test_node_numbers_arrive_whole_under_a_block_tolerance` only swapped its field to and fro, so it sent the same bits in every second step. That is [two tables that take turns](bugs/repeated-tables.md), which are now exact. Its field is now damped by 1% a step.
 The check of the node numbers and the upper limit are the same. The error must now be over 1e-4, where any over 0 passed, since the damping rounds.
+
+## Strides
+
+`Strides.DamageIsSeenAtEachPlace` and `ASaveAtAnyPlaceTakesFewSteps` now give a net input, since [only such a solver gets strides](cheap-test-steps.md#a-sponge-of-one-cell). Their assertions are the same.

@@ -97,8 +97,13 @@ Lone sources still took 6.6 s there, of which 4.3 were the sums that are now gon
 ## A sponge of one cell
 
 A solver with a `net_input` got strides if a white error kept 99.9% of its energy. `Strides.DamageIsSeenInASpongeOfOneCell` puts two tolerances into such a cell, and the run ended as if sound.
-Now each process takes one more test step, in its first sum's check, and that sum has no stride. The net input of a silent step must be under 1e-4 of one cell's share of the energy. With no net input, the energy must change by under a 16th of that share.
-It needs no field in the record, so it holds for a resumed store of 0.6 too. A cell that is far lighter than the rest could still pass the second test.
+Now each process takes one more test step, in its first sum's check, and that sum has no stride. The net input of a silent step must be exactly 0.
+It needs no field in the record, so it holds for a resumed store of 0.6 too.
+
+At first the net input could be 1e-4 of one cell's share of the energy, and with no net input the energy could change by a 16th of that share. **A light cell passed that.**
+With the other cells 100 times as heavy, on 64 x 32 x 32, the probe lost 0.04 of a share, and two tolerances of damage went unseen at two places of four. That is `DamageIsSeenInASpongeOfOneLightCell`.
+My first tries did not show it. On a smaller grid the loss was large enough to deny that the solver conserves, and so it was for a cell at a block's edge, which gets much of the followed noise.
+No limit on the energy's change can be safe, so a solver with no net input now sums every state, as in 0.6. On one host an addition takes about an eighth of a step.
 
 **Strides beside a sponge were not built.** They need the least share that any error keeps in a step, and a probe gives only the mean. Summing the receivers' samples would protect the traces, but not the state within a stride.
 

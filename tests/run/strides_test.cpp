@@ -16,20 +16,20 @@ namespace {
 constexpr Index3 kGrid{32, 16, 32};
 constexpr std::int64_t kSteps = 260;
 
-Box home(const Options& options) {
+Box home(const Options& options, const Index3& grid) {
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  return decompose(MPI_COMM_WORLD, kGrid, options, {Method::fft}).home(rank);
+  return decompose(MPI_COMM_WORLD, grid, options, {Method::fft}).home(rank);
 }
 
 /// Waves in a filled box, with a source that differs from step to step.
 class Tank {
  public:
   /// The sponge has the last quarter of each line, or only the cell that `damage` strikes.
-  Tank(const Options& options, float damping, bool is_one_cell = false)
+  Tank(const Options& options, float damping, bool is_one_cell = false, const Index3& grid = kGrid)
       : run(MPI_COMM_WORLD, options),
-        box_(home(options)),
-        fft_(run, {kGrid, {1, 1, 1}, box_}),
+        box_(home(options, grid)),
+        fft_(run, {grid, {1, 1, 1}, box_}),
         laplacian_(fft_.plan(symbols::laplacian())),
         u_(volume(box_.extent)),
         v_(u_.size()),
@@ -38,7 +38,7 @@ class Tank {
     for (float& height : u_) height = std::normal_distribution<float>()(random);
     for (auto [name, values] : {std::pair("u", &u_), std::pair("v", &v_)})
       run.protect(
-          Field<float>{.name = name, .values = std::span(*values), .grid = kGrid, .box = box_});
+          Field<float>{.name = name, .values = std::span(*values), .grid = grid, .box = box_});
     run.no_inputs();
     solver.last_step = kSteps;
     solver.sources = [](std::int64_t n) {
@@ -50,19 +50,19 @@ class Tank {
       const auto source = static_cast<float>(amplitudes[0]);
       for (std::size_t i = 0; i < u_.size(); ++i) {
         float push = i == 3 ? source : i == 4 ? -source : 0;
-        if (is_one_cell ? i == 60 : i % 32 >= 24) push -= damping * v_[i];
+        if (is_one_cell ? i == cell : i % 32 >= 24) push -= damping * v_[i];
         const double before = v_[i];
-        v_[i] += push + (i == 60 ? speed2_of_a_cell : kSpeed2) * force_[i] / weight;
+        v_[i] += push + (i == cell ? speed2_of_a_cell : speed2(i)) * force_[i] / weight;
         u_[i] += v_[i];
-        net_input_ += (before + v_[i]) * push / kSpeed2;
+        net_input_ += (before + v_[i]) * push / speed2(i);
       }
-      v_[60] += std::exchange(damage, 0);
+      v_[cell] += std::exchange(damage, 0);
     };
     solver.energy = [this] {
       laplacian_.apply(u_, force_);
       double sum = 0;
       for (std::size_t i = 0; i < u_.size(); ++i)
-        sum += v_[i] * v_[i] / kSpeed2 - (u_[i] - v_[i]) * force_[i];
+        sum += v_[i] * v_[i] / speed2(i) - (u_[i] - v_[i]) * force_[i];
       return sum;
     };
   }
@@ -86,9 +86,13 @@ class Tank {
   float damage = 0;  ///< Of the next step.
   float speed2_of_a_cell = kSpeed2;
   int calls = 0;
-  float weight = 1;  ///< Of the operator's input, which is a copy.
+  float weight = 1;       ///< Of the operator's input, which is a copy.
+  std::size_t cell = 60;  ///< The one that `damage` strikes.
+  float mass = 1;         ///< Of all others.
 
  private:
+  [[nodiscard]] float speed2(std::size_t i) const { return i == cell ? kSpeed2 : kSpeed2 / mass; }
+
   [[nodiscard]] std::vector<float> weighted() const {
     std::vector<float> copy = u_;
     for (float& value : copy) value *= weight;
@@ -111,6 +115,7 @@ Options long_budget(const Folder* folder = nullptr) { return lossy_for(5000, fol
 TEST(Strides, DamageIsSeenAtEachPlace) {
   for (const std::int64_t step : {200, 201, 202, 203, 259}) {
     Tank tank(long_budget(), 0);
+    tank.give_net_input();
     tank.solver.after_step = [&, left = 0.6F * tank.one_tolerance()](std::int64_t done) mutable {
       if (done == step) tank.damage = std::exchange(left, 0);
     };
@@ -138,6 +143,21 @@ TEST(Strides, DamageIsSeenInASpongeOfOneCell) {
       if (done == step) tank.damage = std::exchange(left, 0);
     };
     EXPECT_GT(tank.solve().steps_given_up, 0) << step;
+  }
+}
+
+// That cell has far less than its share of a probe's energy, and is too deep in its block to get
+// much of the noise.
+TEST(Strides, DamageIsSeenInASpongeOfOneLightCell) {
+  for (const std::int64_t step : {-1, 201, 202}) {
+    Tank tank(long_budget(), 1, true, {64, 32, 32});
+    tank.cell = 16'900;
+    tank.mass = 100;
+    tank.solver.sources = [](std::int64_t) { return std::vector{1e-12}; };
+    tank.solver.after_step = [&, left = 2 * tank.one_tolerance()](std::int64_t done) mutable {
+      if (done == step) tank.damage = std::exchange(left, 0);
+    };
+    EXPECT_EQ(tank.solve().steps_given_up > 0, step > 0) << step;
   }
 }
 
@@ -184,6 +204,7 @@ TEST(Looks, GoByWholeBlocksIfAnOperatorsInputIsNotTheState) {
 TEST(Strides, ASaveAtAnyPlaceTakesFewSteps) {
   const Folder folder;
   Tank tank(long_budget(&folder), 0);
+  tank.give_net_input();
   int most_calls = 0;
   tank.solver.after_step = [&](std::int64_t done) {
     for (const std::int64_t step : {155, 156, 197, 199, 242})

@@ -172,7 +172,6 @@ TEST(Copies, SavesGoRoundADiskOnWhichOnlySomeRanksCanMakeRoom) {
   EXPECT_THAT(schedule.site().story, testing::Not(HasSubstr("FAILED")));
 }
 
-/// Each disk has room for two copies of all frames and a few states, but not for three.
 TEST(Copies, AFirstCheckpointOutlivesAnyTwoMachines) {
   for (const int other : {1, 2, 3, 4}) {
     Schedule schedule(1, 5, 0);
@@ -186,6 +185,29 @@ TEST(Copies, AFirstCheckpointOutlivesAnyTwoMachines) {
   }
 }
 
+/// Each disk holds five pieces. The third save needs room for two more, and then for its manifest.
+TEST(Copies, AFirstCheckpointKeepsItsExtraCopyIfNoSaveCouldUseTheRoom) {
+  for (const auto& [room, copies_left] : {std::pair(5, 3), {6, 2}, {7, 0}}) {
+    Schedule schedule(1, 4, 0);
+    schedule.plan.ranks = 4;
+    schedule.plan.saves = 5;
+    Job& job = schedule.launch();
+    Site& site = schedule.site();
+    site.run_until([&] { return job.newest() && job.newest()->parent; });
+    const std::string name = piece_name({job.newest().value().parent.value(), 0});
+    const auto copies = [&] {
+      return std::ranges::count_if(site.machines, [&](const Volume& volume) {
+        return std::ranges::count(volume.disk.file_names(), name) > 0;
+      });
+    };
+    ASSERT_EQ(copies(), 3);
+    for (Volume& volume : site.machines) volume.most_pieces = room;
+    schedule.await(job);
+    EXPECT_EQ(job.failure().empty(), room == 7) << site.story;
+    EXPECT_EQ(copies(), copies_left) << site.story;
+  }
+}
+
 TEST(Copies, AManifestClaimsNoExtraCopyThatADiskCouldNotTake) {
   Schedule schedule(1, 3, 0);
   give_series(schedule);
@@ -195,6 +217,7 @@ TEST(Copies, AManifestClaimsNoExtraCopyThatADiskCouldNotTake) {
   EXPECT_EQ(job.newest().value().series.at(0).copies, 2);
 }
 
+/// Each disk has room for two copies of all frames and a few states, but not for three.
 TEST(Copies, ExtraCopiesOfFramesGiveWayToTheSaves) {
   constexpr int kParts = 20;
   Schedule schedule(1, 3, 0);

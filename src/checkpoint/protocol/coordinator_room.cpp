@@ -75,13 +75,32 @@ Task<> Coordinator::gather_states() {
   }
 }
 
-Task<bool> Coordinator::shed() {
-  if (cluster_.turn_lean()) {
-    co_await replicas_.shed();
+// A run goes on only if a whole state fits. Disks that take no piece of it have next to no room of
+// their own, so then the extra copies must make all of it, or the job would halt without them.
+bool Coordinator::could_use_extra_room(const PieceSet* stopped) const {
+  if (stopped == nullptr || anchor_ || !newest_) return true;
+  if (cluster_.settings().stage_of(*newest_).is_finished) return true;
+  const bool is_state = stopped->id == committing_;
+  const auto is_placed = [](const PieceEntry& piece) { return !piece.holders.empty(); };
+  if (is_state && std::ranges::any_of(stopped->pieces, is_placed)) return true;
+  const int copies = cluster_.settings().copies;
+  std::int64_t extra_bytes = 0;
+  for (const auto& [id, state] : spread_) {
+    for (const PieceEntry& piece : state.pieces)
+      extra_bytes += piece.size * std::max<std::int64_t>(std::ssize(piece.holders) - copies, 0);
+  }
+  return extra_bytes >= copies * stored_bytes(is_state ? *stopped : newest_->state());
+}
+
+Task<bool> Coordinator::shed(const PieceSet* stopped) {
+  const bool gathers = (!spread_.empty() || anchor_) && could_use_extra_room(stopped);
+  const bool turns_lean = cluster_.turn_lean();
+  if (turns_lean) co_await replicas_.shed();
+  if (gathers) {
     co_await gather_states();
     if (std::exchange(anchor_, {})) co_await prune();
-    co_return true;
   }
+  if (turns_lean || gathers) co_return true;
   if (const bool has_shed = co_await other_runs_.shed_next(); has_shed) co_return true;
   if (!result_) co_return false;
   const std::int64_t step = result_->id().step;

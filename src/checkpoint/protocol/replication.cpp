@@ -51,12 +51,12 @@ std::optional<int> Cluster::next_holder(const Need& need, const Fallback& fallba
   return placement_.next_holder(need.rank, need.shift, planned, failed);
 }
 
-Task<> Cluster::shed_once() {
-  if (const bool has_shed = co_await shed_(); has_shed) ++sheddings_;
+Task<> Cluster::shed_once(const PieceSet* stopped) {
+  if (const bool has_shed = co_await shed_(stopped); has_shed) ++sheddings_;
 }
 
-Task<bool> Cluster::shed(int since) {
-  if (shed_ && shedding_.done() && sheddings_ == since) shedding_ = shed_once();
+Task<bool> Cluster::shed(int since, const PieceSet* stopped) {
+  if (shed_ && shedding_.done() && sheddings_ == since) shedding_ = shed_once(stopped);
   while (!shedding_.done()) co_await scheduler().sleep(kLookEvery_s);
   shedding_.result();
   co_return sheddings_ > since;
@@ -161,7 +161,7 @@ Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Ori
   if (needs.empty()) co_return;
   if (const Need* need = find_short(needs, failed)) {
     bool has_room = false;
-    if (!full.empty()) has_room = co_await shed(sheddings);
+    if (!full.empty()) has_room = co_await shed(sheddings, need->set);
     if (!has_room) {
       throw Error(Exit::halted,
                   fmt::format("a piece of step {} has {} of its {} copies ({})", need->set->id.step,

@@ -218,3 +218,26 @@ def test_written_files_stay_needed_in_the_folder_that_has_them_now(
         run(["cp", "-a", tmp_path / "disks" / first[int(writer)], tmp_path / "disks" / heir])
     saved = saved_step(restart(second, 2, "none", 75))
     assert f"wrote itself on {heir} up to step {saved}" in restart(third, 3, "none", 64)
+
+
+@pytest.mark.parametrize("word", ["copied", ""])
+def test_a_copy_that_is_stopped_before_its_first_step_has_its_own_run(tmp_path: Path,
+                                                                      word: str) -> None:
+    program = """
+    with sbx.exit_on_error():
+        with open_run("first-" + words[0], 5, compress="off") as first:
+            first.protect_field("v", v, *where)
+            first.solve(**count(v))
+            words[1:] and os.kill(os.getpid(), signal.SIGUSR1)
+            with open_run(words[0], 10, compress="off",
+                          checkpoint_archive=words[0] + "-archive") as run:
+                run.protect_field("u", u, *where)
+                run.independent()
+                run.solve(**count(u))"""
+    start(program, tmp_path, "out")
+    shutil.copytree(tmp_path / "out", tmp_path / "copy")
+    with declared(SBX_FOLDER="copied"):
+        assert "step 10 saved" in start(program, tmp_path, "copy", "stops", code=75).stderr
+    with declared(SBX_FOLDER=word):
+        assert "of step 10" in start(program, tmp_path, "copy").stderr
+    assert "of step 10" in start(program, tmp_path, "out").stderr

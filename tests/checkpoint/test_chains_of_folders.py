@@ -241,3 +241,41 @@ def test_a_copy_that_is_stopped_before_its_first_step_has_its_own_run(tmp_path: 
     with declared(SBX_FOLDER=word):
         assert "of step 10" in start(program, tmp_path, "copy").stderr
     assert "of step 10" in start(program, tmp_path, "out").stderr
+
+
+@pytest.mark.parametrize("saves", [False, True])
+@declared(SBX_FOLDER="moved", SBX_UPSTREAM="redo")
+def test_a_stop_takes_an_originals_archive_only_for_a_branch_with_no_save(tmp_path: Path,
+                                                                          saves: bool) -> None:
+    program = """
+    folder, steps, event = words
+    def stage(name, steps):
+        return open_run(f"{folder}/{name}", steps, compress="off", checkpoint_every_steps=2,
+                        checkpoint_fingerprint=name, checkpoint_archive=f"archive/{name}")
+    def after_step(n):
+        np.add(image, u * v, out=image)
+        if event == "saves" and n == 3:
+            await_event(run, 8, ["checkpoint_saved"])
+        if event == "dies" or event == "saves" and n == 3:
+            os.kill(os.getpid(), signal.SIGKILL)
+    image = np.zeros_like(u)
+    with sbx.exit_on_error():
+        with stage("first", int(steps)) as run:
+            event == "stops" and os.kill(os.getpid(), signal.SIGUSR1)
+            run.protect_field("v", v, *where)
+            run.solve(**count(v))
+        with stage("second", 6) as run:
+            run.protect_field("u", u, *where)
+            run.protect_image("image", image, *where)
+            run.solve(**count(u), after_step=after_step)
+    assert (image == 21 * int(steps)).all()"""
+    start(program, tmp_path, "one", 4, "ends")
+    shutil.copytree(tmp_path / "archive/second", tmp_path / "before")
+    start(program, tmp_path, "two", 5, "saves" if saves else "dies", code=137)
+    if saves:
+        shutil.rmtree(tmp_path / "archive/second")
+        (tmp_path / "before").rename(tmp_path / "archive/second")
+    start(program, tmp_path, "two", 5, "stops", code=70 if saves else 75)
+    if not saves:
+        shutil.rmtree(tmp_path / "stores")
+        assert "of step 6" in start(program, tmp_path, "two", 5, "ends").stderr

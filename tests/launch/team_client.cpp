@@ -5,6 +5,7 @@
 //   fails   That file stands in the way of rank 0's archive, and rank 1 is `slow`
 //   slow    It is asked to stop too, but stays in that step until there is a file `go`
 //   late    It is asked to stop before its run, which it opens once there is that file
+//   checks  Its test steps wait for the file `left`, and are slow
 //   skips   It opens no run
 //   waits   It waits for rank 0, in a call of its own
 //   steps   Neither rank asks for a stop, and they make the file `stepping`
@@ -71,6 +72,9 @@ void solve(const Words& words, int rank) {
   solver.sources = [](std::int64_t) { return std::vector{1.0}; };
   solver.advance = [&](const auto& amplitudes) {
     for (double& value : u) value += amplitudes[0];
+    if (rank == 0 || !words.contains("checks")) return;
+    while (!fs::exists("left")) usleep(10'000);
+    usleep(200'000);
   };
   solver.energy = [&] { return 8 * u[0] * u[0]; };
   solver.last_step = spoils ? 5 : options.steps;

@@ -268,6 +268,8 @@ bool is_final(int exit_code) {
 }
 
 int weightier(int first, int second) {
+  if (first == static_cast<int>(Exit::run_again) && second == static_cast<int>(Exit::bad_input))
+    return second;
   return first == 0 || (is_final(second) && !is_final(first)) ? second : first;
 }
 

@@ -76,7 +76,7 @@ int exit_code_of(int wait_status);
 std::string describe_exit(int exit_code);
 /// Whether running the program again at once cannot help.
 bool is_final(int exit_code);
-/// Of two ranks' codes: a final one, or else any but 0. Of equals, the first.
+/// Of two ranks' codes: a refusal before a stop, a final one, or else any but 0. Else the first.
 int weightier(int first, int second);
 /// Whether the output has Open MPI's notice of a fatal error. It then aborts with the error's
 /// number, which may be any of sbx's codes: MPI_ERR_PROC_FAILED is 75.

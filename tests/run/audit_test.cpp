@@ -108,6 +108,28 @@ TEST(Audit, GoesOnAfterAStopAndCrashes) {
   }
 }
 
+TEST(Audit, AStopDoesNotWaitForTheKnownTerms) {
+  const Folder folder;
+  for (const bool is_stopped : {true, false}) {
+    Belt belt(saving_at(1'000'000, lossy_for(Belt::kSteps, &folder)), 1);
+    belt.solver.traces.add_known_terms = [=](TraceTable& /*table*/, const TraceWindow& /*window*/) {
+      EXPECT_FALSE(is_stopped);
+    };
+    belt.solver.traces.are_terms_ready = [&] {
+      if (is_stopped && belt.run.steps_done() == Belt::kSteps) std::raise(SIGUSR1);
+      return !is_stopped;
+    };
+    belt.solver.before_steps = [=](auto done) { EXPECT_EQ(done, is_stopped ? 0 : Belt::kSteps); };
+    try {
+      EXPECT_EQ(belt.solve().steps_given_up, 0);
+      EXPECT_FALSE(is_stopped);
+      expect_right_trace(belt, 1);
+    } catch (const Error& error) {
+      EXPECT_TRUE(is_stopped && error.exit() == Exit::run_again) << error.what();
+    }
+  }
+}
+
 // With its test state, a checkpoint is twice the size, and takes that much memory too.
 TEST(Audit, SavesNoTestStateUnlessASaveFallsDue) {
   const Folder folder;

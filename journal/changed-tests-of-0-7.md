@@ -161,3 +161,8 @@ The check of the node numbers and the upper limit are the same. The error must n
 ## Strides
 
 `Strides.DamageIsSeenAtEachPlace` and `ASaveAtAnyPlaceTakesFewSteps` now give a net input, since [only such a solver gets strides](cheap-test-steps.md#a-sponge-of-one-cell). Their assertions are the same.
+
+## More draws in the verdict
+
+[A balance now follows more probes, and a twin is compared with a second one](searching-the-twin.md#draws-until-a-mode-cannot-hide). So `verdict_test` allows a balance 15 steps, where it allowed 5, and the twin of a fading state 1,600, where it allowed 1,263.
+Both are limits on cost. No limit on an error, and no fault test, has changed.

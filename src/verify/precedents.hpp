@@ -1,6 +1,7 @@
 // The certificate of what errors cost in a solver, and of how they grow.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <tuple>
 #include <vector>
@@ -17,8 +18,10 @@ struct TwinResult {
   std::int64_t age = 0;
   double highest_mean = 0;  ///< Of its energy up to that age, over the first.
   bool holds = false;
+  double most_exposure = HUGE_VAL;  ///< Of a run for which its draws are enough.
   static auto fields(auto& s) {
-    return std::tie(s.round_off_share, s.restored_lossily, s.age, s.highest_mean, s.holds);
+    return std::tie(s.round_off_share, s.restored_lossily, s.age, s.highest_mean, s.holds,
+                    s.most_exposure);
   }
 };
 

@@ -1,7 +1,8 @@
 """Searches for a run whose state passes the verdict and yet breaks the promise.
 
-Usage: python3 -m tests.accuracy.twin_search FIRST_SEED COUNT, on two ranks that differ in
-SBX_MACHINE. It prints a line of JSON for each seed, and ends with 1 if a run broke the promise.
+Usage: python3 -m tests.accuracy.twin_search FIRST_SEED COUNT [FAMILY [WIDENING]], on two ranks
+that differ in SBX_MACHINE. It prints a line of JSON for each seed, and ends with 1 if a run broke
+the promise.
 
 The twin is one draw of the noise, so it may all but miss one mode. Each sheet here has one that
 grows just enough to take the error a little past the tolerance. The field has none of it.
@@ -22,7 +23,8 @@ Array = NDArray[np.float64]
 comm = MPI.COMM_WORLD
 TOLERANCE = 1e-3
 # A standing wave has two random numbers in a draw, and the others one. In `shear` one mode feeds
-# another, whose energy then grows by a power of the time.
+# another, whose energy then grows by a power of the time. `chain`, which must be asked for, has a
+# third between them.
 FAMILIES = ("wave", "creep", "two_nodes", "shear")
 
 
@@ -37,8 +39,8 @@ def d2(values: Array, axis: int) -> Array:
 class Sheet:
     """Its field is even along the second axis, and its modes are odd."""
 
-    def __init__(self, draw: Random, family: str) -> None:
-        self.shape = nx, ny = 2 * draw.randint(8, 32), 2 * draw.randint(8, 32)
+    def __init__(self, draw: Random, family: str, widening: int) -> None:
+        self.shape = nx, ny = 2 * widening * draw.randint(8, 32), 2 * widening * draw.randint(8, 32)
         self.swings = family == "wave"
         self.steps = draw.randint(150, 300)
         self.noise_share = draw.choice([1, log_uniform(draw, 1e-4, 1e-2)])
@@ -53,13 +55,17 @@ class Sheet:
                 mode = np.sign(y) * (abs(y) == along_y + 0.5) * (x == draw.randrange(nx))
             return np.asarray(mode / np.linalg.norm(mode))
 
-        self.fed = wave(draw.randint(1, 3))
-        self.feeder = wave(draw.randint(4, 6)) if family == "shear" else self.fed
+        fed = wave(draw.randint(1, 3))
+        feeder = wave(draw.randint(4, 6)) if family in ("shear", "chain") else fed
+        self.links = [(feeder, fed)]
+        if family == "chain":
+            self.links = [(feeder, between := wave(7)), (between, fed)]
         # The mode's expected error over that of an ordinary one.
         spent = self.noise_share / (4 if self.damping else 1)  # Less, if a twin is foreseen.
         excess = log_uniform(draw, 0.7, 12) * nx * ny / spent
         folds = math.log(excess * math.log(excess * math.log(excess)))
-        self.gain = (math.sqrt(3 * excess) / self.steps if family == "shear" else
+        powers = {"shear": (3 * excess)**0.5, "chain": (20 * excess)**0.25}
+        self.gain = (powers[family] / self.steps if family in powers else
                      self.damping + folds / self.steps / (1 if self.swings else 2))
 
 
@@ -79,8 +85,9 @@ def solve(sheet: Sheet, compress: Any) -> tuple[list[Array], Any]:
         return np.asarray(along_x + d2(u, 1) if sheet.swings else along_x)
 
     def pushed(values: Array) -> Array:
-        push = sheet.gain * comm.allreduce(np.vdot(sheet.feeder[x], values))
-        return np.asarray((1 - sheet.damping) * values + push * sheet.fed[x])
+        pushes = (sheet.gain * comm.allreduce(np.vdot(feeder[x], values)) * fed[x]
+                  for feeder, fed in sheet.links)
+        return np.asarray(sum(pushes, (1 - sheet.damping) * values))
 
     def advance(amplitudes: Array) -> None:
         if sheet.swings:
@@ -108,9 +115,8 @@ def solve(sheet: Sheet, compress: Any) -> tuple[list[Array], Any]:
         return lasts, run.statistics()
 
 
-def judge(seed: int) -> dict[str, Any]:
-    family = FAMILIES[seed % len(FAMILIES)]
-    sheet = Sheet(Random(seed), family)
+def judge(seed: int, family: str, widening: int) -> dict[str, Any]:
+    sheet = Sheet(Random(seed), family, widening)
 
     def energy(u: Array, v: Array) -> float:
         force = d2(u, 0) + d2(u, 1)
@@ -123,13 +129,14 @@ def judge(seed: int) -> dict[str, Any]:
     return {"seed": seed, "family": family, "noise_share": sheet.noise_share,
             "damping": sheet.damping * sheet.steps, "nodes": math.prod(sheet.shape),
             "verdict": statistics.verdict.tier, "given_up": statistics.steps_given_up,
+            "verdict_share": statistics.verdict.extra_steps / sheet.steps,
             "first_error": first, "error": last}
 
 
-def main(first_seed: int, count: int) -> int:
+def main(first_seed: int, count: int, family: str = "", widening: str = "1") -> int:
     worst = 0.0
     for seed in range(first_seed, first_seed + count):
-        line = judge(seed)
+        line = judge(seed, family or FAMILIES[seed % len(FAMILIES)], int(widening))
         worst = max(worst, line["error"])
         if comm.rank == 0:
             print(json.dumps(line), flush=True)
@@ -137,4 +144,4 @@ def main(first_seed: int, count: int) -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main(*map(int, sys.argv[1:])))
+    sys.exit(main(int(sys.argv[1]), int(sys.argv[2]), *sys.argv[3:]))

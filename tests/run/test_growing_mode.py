@@ -42,7 +42,10 @@ def test_a_twin_on_a_small_grid_goes_on_until_it_shows_the_mode(tmp_path: Path) 
     assert "errors gain energy" in start(PROGRAM, tmp_path).stdout
 
 
-@pytest.mark.parametrize("seed", [pytest.param(731, id="one mode feeds another"),
-                                  pytest.param(1008, id="a wave gains nothing at its turn")])
-def test_a_mode_that_a_search_got_past_the_verdict(seed: int) -> None:
-    mpirun([PYTHON, ROOT / "tests/accuracy/twin_search.py", str(seed), "1"], (1, 1))
+@pytest.mark.parametrize("seed, family", [
+    pytest.param(731, "shear", id="one mode feeds another"),
+    pytest.param(287, "shear", id="the first twin hides that behind its damping"),
+    pytest.param(20209, "shear", id="both balances allow that gain"),
+    pytest.param(1008, "wave", id="a wave gains nothing at its turn")])
+def test_a_mode_that_a_search_got_past_the_verdict(seed: int, family: str) -> None:
+    mpirun([PYTHON, ROOT / "tests/accuracy/twin_search.py", str(seed), "1", family], (1, 1))

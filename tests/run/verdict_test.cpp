@@ -54,7 +54,7 @@ TEST(Verdict, FollowsAKickOnceForAFadedRunUnlessItsErrorsBalance) {
        {std::pair{false, true}, {false, false}, {true, false}}) {
     const Verdict verdict = verdict_on({.gain = 0.95, .reports_losses = reports_losses});
     EXPECT_EQ(verdict.tier, Tier::faded);
-    EXPECT_EQ(verdict.extra_steps > 5, follows);
+    EXPECT_EQ(verdict.extra_steps > 15, follows);
     EXPECT_LT(verdict.extra_steps, kSteps * 9 / 8);
   }
 }
@@ -64,7 +64,7 @@ TEST(Verdict, TakesAFewStepsIfTheEnergyBalances) {
        {Physics{}, Physics{.amplitude = 1e-100}, Physics{.gain = 0.999, .reports_losses = true}}) {
     const Verdict verdict = verdict_on(physics);
     EXPECT_EQ(verdict.tier, Tier::balanced);
-    EXPECT_LE(verdict.extra_steps, 5);
+    EXPECT_LE(verdict.extra_steps, 15);
     EXPECT_EQ(verdict.advice, "");
   }
 }
@@ -81,8 +81,8 @@ TEST(Verdict, RunsAFadingStateOn) {
 TEST(Verdict, TakesATwinInPlaceOfALongCoda) {
   const Verdict verdict = verdict_on({.gain = 0.994});
   EXPECT_EQ(verdict.tier, Tier::twin);
-  // The amplitude would fall to half of 1e-3 only after 1,263 steps.
-  EXPECT_LT(verdict.extra_steps, 1263);
+  // The amplitude would fall to half of 1e-3 only after 1,263 steps. Two twins take the rest.
+  EXPECT_LT(verdict.extra_steps, 2 * kSteps);
 }
 
 // One standing wave gains e^10 in energy. The real field has none of it, and in some phases the

@@ -17,8 +17,10 @@ std::vector<std::byte> StoredVerdict::write() const {
   base::ByteWriter out(bytes);
   out.put(kFormatVersion);
   Serial::write(out, *this);
-  out.put(static_cast<std::uint8_t>(progress.turn));
+  out.put(static_cast<std::uint8_t>(progress.is_long_coda));
+  out.put(progress.first);
   out.put(progress.lowest_mean);
+  Serial::write(out, progress.draws);
   return bytes;
 }
 
@@ -29,12 +31,15 @@ StoredVerdict StoredVerdict::read(std::span<const std::byte> bytes) {
   StoredVerdict stored;
   Serial::read(in, stored);
   TierProgress& progress = stored.progress;
-  if (version > 1) progress.turn = TierProgress::Turn{in.get<std::uint8_t>()};
-  if (version > 2) progress.lowest_mean = in.get<double>();
+  if (version > 1) progress.is_long_coda = in.get<std::uint8_t>() != 0;
+  if (version > 2) {
+    progress.first = in.get<double>();
+    progress.lowest_mean = in.get<double>();
+    Serial::read(in, progress.draws);
+  }
   in.expect_end();
   if (stored.tier > Verdict::Tier::twin || progress.trying > Verdict::Tier::twin ||
-      progress.trying < Verdict::Tier::faded || progress.age < 0 ||
-      progress.turn > TierProgress::Turn::third_twin) {
+      progress.trying < Verdict::Tier::faded || progress.age < 0 || progress.draws.count < 0) {
     in.fail("no such tier");
   }
   return stored;

@@ -1,6 +1,7 @@
 // What a checkpoint holds of the verdict. The format is in docs/formats/verdict.md.
 #pragma once
 
+#include <array>
 #include <cmath>
 #include <cstddef>
 #include <cstdint>
@@ -11,6 +12,23 @@
 #include "sbx/verdict.hpp"
 
 namespace sbx::run {
+
+/// The twins that have held so far. Each one's mean energy over its first is a sample of the factor
+/// by which the run's error has grown.
+struct TwinDraws {
+  std::int64_t count = 0;
+  /// As the run was at the first of them. A restart since then has left no error that could grow.
+  bool restored_lossily = false;
+  /// Of the samples up to a quarter, half and all of the run's steps, with the present twin's.
+  std::array<double, 3> least{HUGE_VAL, HUGE_VAL, HUGE_VAL};
+  std::array<double, 3> most{};
+  double most_exposure = 0;  ///< Of a run for which those are enough.
+  bool has_risen = false;    ///< The last twin, and every one before.
+  static auto fields(auto& s) {
+    return std::tie(s.count, s.restored_lossily, s.least[0], s.least[1], s.least[2], s.most[0],
+                    s.most[1], s.most[2], s.most_exposure, s.has_risen);
+  }
+};
 
 /// How far the tests have got. With the test state, it is all that they need to go on.
 struct TierProgress {
@@ -27,9 +45,10 @@ struct TierProgress {
   double lowest = 1;  ///< Of those energies, or of the coda's over the level that counts as calm.
   std::int64_t calm_steps = 0;
   /// The rest is stored last. A long coda comes after twins that have failed.
-  enum class Turn : std::uint8_t { usual, long_coda, second_twin, third_twin };
-  Turn turn = Turn::usual;
+  bool is_long_coda = false;
+  double first = 1;               ///< The twin's first energy, over `reference`.
   double lowest_mean = HUGE_VAL;  ///< Of the twin's energies, up to any age from 3 eighths on.
+  TwinDraws draws{};
 
   /// After `faded` or a coda. `during` is then the kick's first energy, and `first_after` its
   /// highest rebound.

@@ -16,7 +16,6 @@ namespace sbx::run {
 namespace {
 
 using Tier = Verdict::Tier;
-using Turn = TierProgress::Turn;
 
 /// The share by which a probe's energy may drift over the run. Growth that this lets through needs
 /// e^9 to matter, and then the real state's balance shows it.
@@ -48,6 +47,12 @@ constexpr double kForLaterRuns = 1.5;
 /// error in them comes in bursts. So it counts `kFewModesLuck` times.
 constexpr double kWobble = 2;
 constexpr double kFewModesLuck = 64;
+/// Twins and probes are drawn until a mode that would fill the run's room has these odds of hiding
+/// in all.
+constexpr double kOddsOfHiding = 2e-3;
+constexpr std::int64_t kMostDraws = 8;
+/// So many are drawn while each one rises.
+constexpr std::int64_t kRisingDraws = 3;
 
 /// The share of the last limit that holds for the whole run. Before a surge the limit was lower. An
 /// error that had grown past it since the surges before would have gone on at that rate.
@@ -72,6 +77,26 @@ bool bends_upward(const TierProgress& twin, std::int64_t eighth) {
   const double before = std::log(twin.first_after / twin.last_during);
   const double now = std::log(twin.second_after / twin.first_after);
   return now - before > std::max(std::abs(before) / 4, kLeastBend);
+}
+
+/// Adds the twin's mean energy, if `reading` ends a stage of the run's `readings`.
+/// A mode's part in that mean is its expected part times the square of a Gaussian number, so it is
+/// under `x` times the expected one with odds of about `sqrt(x)`. One twin bounds that part only by
+/// its whole energy. Many modes give every twin the same, so the parts of several differ by no more
+/// than their energies do. Before the end, a part may still rise as the fourth power of the age.
+void note_sample(TierProgress& twin, std::int64_t reading, std::int64_t readings) {
+  TwinDraws& draws = twin.draws;
+  // Errors that have no energy at first must not make the samples wild.
+  const double mean = twin.during / static_cast<double>(reading) / std::max(twin.first, 0.5);
+  const double to_come = std::pow(static_cast<double>(readings) / static_cast<double>(reading), 4);
+  for (std::size_t stage = 0; stage < draws.least.size(); ++stage) {
+    if (reading != readings >> (draws.least.size() - 1 - stage)) continue;
+    draws.least[stage] = std::min(draws.least[stage], mean);
+    draws.most[stage] = std::max(draws.most[stage], mean);
+    const double hidden = draws.most[stage] - (draws.count == 0 ? 0 : draws.least[stage]);
+    const double share = std::pow(kOddsOfHiding, 2 / static_cast<double>(draws.count + 1));
+    draws.most_exposure = std::max(draws.most_exposure, share / (hidden * to_come));
+  }
 }
 
 class Tiers {
@@ -112,6 +137,10 @@ class Tiers {
   [[nodiscard]] double most_for_twin() const {
     return 1 + budget::kSlackShare + run_.room / 2 * limit_ / run_.limit;
   }
+  /// The run's booked error over the room that it leaves.
+  [[nodiscard]] double exposure() const {
+    return std::max(1 - budget::kSlackShare - run_.room, 0.0) / (run_.room + budget::kSlackShare);
+  }
   /// Whether an earlier run's twin or kick serves this one.
   [[nodiscard]] bool held_before(TwinResult Precedent::*test) const;
   /// Whether the energy of an error changes only by the reported losses.
@@ -120,17 +149,34 @@ class Tiers {
   bool is_twin_calm();
   /// Whether those lie above its earlier energies.
   [[nodiscard]] bool has_risen() const;
+  /// Whether this twin serves only to be compared with those before it.
+  [[nodiscard]] bool is_short_twin() const {
+    return progress_->draws.count > 0 && !progress_->draws.has_risen;
+  }
+  [[nodiscard]] bool has_enough_twins() const {
+    return !trial_->subject().comm->any(kForLaterRuns * exposure() >
+                                        progress_->draws.most_exposure);
+  }
   /// Of the kinds that the run has had.
-  void load_errors(double round_off_share);
+  void load_errors(double round_off_share, std::int64_t draw = 0);
   /// Of the loud real state, in the real one's scale.
   [[nodiscard]] double real_units() const { return std::pow(amplitude_ / progress_->scale, 2); }
   /// Energies are those of the state over the amplitude.
   Energy exact_steps(std::int64_t count);
-  /// Whether the energy of what `load` gives changes, but for the reported losses, by at most
+  /// That of what the arrays hold. It takes steps if the solver reports.
+  double first_energy() {
+    return trial_->subject().solver->report ? exact_steps(period_).energy
+                                            : trial_->energy(amplitude_);
+  }
+  /// By how much the last `energy` could change, and be read the same.
+  [[nodiscard]] double unseen_change(double energy) const;
+  /// Whether `test` holds by either route. It is told the most steps that it may take.
+  bool holds_by_a_route(const std::function<bool(std::int64_t)>& test);
+  /// Whether the energy of what the arrays hold changes, but for the reported losses, by at most
   /// `most` in a step.
-  bool balances(const std::function<void()>& load, double most, bool is_real);
-  /// That test on what the arrays hold.
   bool balances_within(std::int64_t most_steps, double most, bool is_real);
+  /// Whether no energy rises as the square of the age in the draws that `load` gives.
+  bool feeds_no_mode(const std::function<void(std::int64_t)>& load);
 
   Trial* trial_;
   LossyRun run_;
@@ -172,14 +218,14 @@ Findings Tiers::priced() const {
   return findings;
 }
 
-void Tiers::load_errors(double round_off_share) {
+void Tiers::load_errors(double round_off_share, std::int64_t draw) {
   Findings findings = priced();
   NoiseChecks checks(*trial_, *run_.identity, findings);
   // Round-off reaches modes that no priced error does, and may grow there.
   trial_->outlast_disk([&] {
     checks.load_round_off(round_off_share);
     const StateCopy round_off = trial_->copy_state();
-    checks.load_priced_errors(run_.restored_lossily, 1 + static_cast<int>(progress_->turn));
+    checks.load_priced_errors(run_.restored_lossily, 1 + static_cast<std::uint64_t>(draw));
     round_off.add_to_state(1);
   });
 }
@@ -187,7 +233,8 @@ void Tiers::load_errors(double round_off_share) {
 bool Tiers::held_before(TwinResult Precedent::*test) const {
   const TwinResult& twin = precedent_->*test;
   return twin.holds && round_off_share() <= twin.round_off_share &&
-         (twin.restored_lossily || !run_.restored_lossily) && twin.highest_mean <= most_for_twin();
+         (twin.restored_lossily || !run_.restored_lossily) &&
+         twin.highest_mean <= most_for_twin() && exposure() <= twin.most_exposure;
 }
 
 Outcome Tiers::faded() {
@@ -219,16 +266,17 @@ Energy Tiers::exact_steps(std::int64_t count) {
 // An error moves by the real steps' route as much as by the exact one, since the ledger has booked
 // their difference. So either balance serves, and the first sends far less. In test steps its
 // constants always round alike, so it may have a bias.
-bool Tiers::balances(const std::function<void()>& load, double most, bool is_real) {
+bool Tiers::holds_by_a_route(const std::function<bool(std::int64_t)>& test) {
   bool holds = false;
-  const auto test = [&](std::int64_t most_steps) {
-    load();
-    holds = balances_within(most_steps, most, is_real);
-  };
   if (run_.findings->conserves || run_.findings->has_net_input)
-    trial_->exchanger().by_lossy_routes([&] { test(run_.steps * 3 / 8); });
-  if (!holds) test(run_.steps / 4);
-  return holds;
+    trial_->exchanger().by_lossy_routes([&] { holds = test(run_.steps * 3 / 8); });
+  return holds || test(run_.steps / 4);
+}
+
+double Tiers::unseen_change(double energy) const {
+  const double share = trial_->last_share();
+  const bool is_float = share != 0 && share == static_cast<float>(share);
+  return trial_->subject().comm->all_reduce(is_float ? FLT_EPSILON * energy : 0, MPI_MAX);
 }
 
 // Round-off scatters the residuals, so their sum counts only with its own uncertainty. Much of that
@@ -237,14 +285,9 @@ bool Tiers::balances(const std::function<void()>& load, double most, bool is_rea
 bool Tiers::balances_within(std::int64_t most_steps, double most, bool is_real) {
   most_steps = std::max(most_steps, kRescaledSamples * period_);
   const auto nodes = static_cast<double>(volume(trial_->state()[0].grid));
-  double before =
-      trial_->subject().solver->report ? exact_steps(period_).energy : trial_->energy(amplitude_);
+  double before = first_energy();
   const double least_scatter = trial_->subject().precision * before / std::sqrt(nodes);
-  // Two readings in float may be equal though the energy has changed by this much.
-  const double share = trial_->last_share();
-  const bool is_float = share != 0 && share == static_cast<float>(share);
-  const double unseen =
-      trial_->subject().comm->all_reduce(is_float ? FLT_EPSILON * before : 0, MPI_MAX);
+  const double unseen = unseen_change(before);
   double size = 1;
   std::vector<double> residuals;
   for (std::int64_t length = period_;;) {
@@ -289,18 +332,61 @@ bool Tiers::balances_within(std::int64_t most_steps, double most, bool is_real) 
   }
 }
 
+// A mode that is fed by another gains next to nothing at first, and few e-folds in the end, so both
+// balances may pass it. But it bends a draw's energy, which a bias does not. Round-off and wobble
+// do not keep up with the square of the age, so a draw goes on until they hide little enough.
+bool Tiers::feeds_no_mode(const std::function<void(std::int64_t)>& load) {
+  const auto steps = static_cast<double>(run_.steps);
+  double odds = 1;
+  for (std::int64_t draw = 1; odds > kOddsOfHiding; ++draw) {
+    load(draw);
+    const double first = first_energy();
+    double bend = unseen_change(first);
+    double lost = 0;
+    const auto gain_after = [&](std::int64_t more_steps) {
+      const Energy after = exact_steps(more_steps);
+      lost -= *after.net_input;
+      return after.energy + lost - first;
+    };
+    double gain = gain_after(period_);
+    for (std::int64_t half = period_;; half *= 2) {
+      const double halfway = std::exchange(gain, gain_after(half));
+      if (!std::isfinite(gain)) return false;
+      bend = std::max(bend, std::abs(gain - 2 * halfway));
+      // A rise as the square of the age has this mean over the run.
+      const double hidden = bend / first / 6 * std::pow(steps / static_cast<double>(half), 2);
+      const double own_odds = std::sqrt(hidden * exposure());
+      // One bend may be small by chance.
+      if (half == period_) continue;
+      if (own_odds <= std::cbrt(kOddsOfHiding)) {
+        odds *= own_odds;
+        break;
+      }
+      if (half >= run_.steps / 16) return false;
+    }
+  }
+  return true;
+}
+
 bool Tiers::errors_balance() {
   if (run_.has_unbalanced_steps || is_unbalanced_) return false;
   const auto steps = static_cast<double>(run_.steps);
-  const auto load_probe = [this] {
+  const auto load_probe = [this](std::int64_t draw) {
     trial_->load_rest();
-    trial_->add_probe(run_.identity->sizes, amplitude_);
+    trial_->add_probe(run_.identity->sizes, amplitude_, 1 + static_cast<std::uint64_t>(draw));
   };
-  if (balances(load_probe, kProbeDrift * probe_energy_ / steps, false)) return true;
+  const auto probes_balance = [&](std::int64_t most_steps) {
+    load_probe(0);
+    return balances_within(most_steps, kProbeDrift * probe_energy_ / steps, false) &&
+           feeds_no_mode(load_probe);
+  };
+  if (holds_by_a_route(probes_balance)) return true;
   // A probe breaks constraints that the run's own errors keep, as in a water layer.
   load_errors(round_off_share());
-  is_unbalanced_ = !balances_within(run_.steps / 4,
-                                    kProbeDrift * trial_->rough_energy(amplitude_) / steps, false);
+  is_unbalanced_ =
+      !balances_within(run_.steps / 4, kProbeDrift * trial_->rough_energy(amplitude_) / steps,
+                       false) ||
+      !feeds_no_mode([this](std::int64_t draw) { load_errors(round_off_share(), draw); });
   return !is_unbalanced_;
 }
 
@@ -346,9 +432,11 @@ Outcome Tiers::balanced() {
   const auto steps = static_cast<double>(run_.steps);
   if (held_before(&Precedent::twin) || !errors_balance()) return Outcome::fails;
   const double gain = limit_ * std::max(1.0, kLeastFolds * run_.room);
-  return balances([this] { load_loud_real_state(); }, gain / real_units() / steps, true)
-             ? Outcome::holds
-             : Outcome::fails;
+  const auto real_state_balances = [&](std::int64_t most_steps) {
+    load_loud_real_state();
+    return balances_within(most_steps, gain / real_units() / steps, true);
+  };
+  return holds_by_a_route(real_state_balances) ? Outcome::holds : Outcome::fails;
 }
 
 // The noise goes on as it was, so the error at the coda's end is no less than at the run's. A
@@ -360,10 +448,10 @@ Outcome Tiers::coda() {
     // An earlier run has needed a long coda, and its twin would fail again.
     const bool has_kick = held_before(&Precedent::kick);
     if (has_kick && precedent_->twin.age > 0 && !precedent_->twin.holds)
-      progress.turn = Turn::long_coda;
+      progress.is_long_coda = true;
     // It would have to fall eight times as fast as it has so far, and a kick would still follow.
     const double fallen = run_.peak / run_.findings->report_unit / run_.energy;
-    if (progress.turn == Turn::usual && is_unbalanced_ && !has_kick &&
+    if (!progress.is_long_coda && is_unbalanced_ && !has_kick &&
         4 * run_.energy > fallen * fallen * limit_) {
       return Outcome::fails;
     }
@@ -376,7 +464,7 @@ Outcome Tiers::coda() {
       gap_ * (std::max(run_.steps / 20, std::min<std::int64_t>(run_.steps / 4, 128)) / gap_ + 1);
   const double calm = limit_ / 4;
   // A longer one and its kick would take more steps than a twin, which serves later runs too.
-  const auto most_steps = progress.turn == Turn::long_coda ? run_.steps * 5 / 4 : run_.steps / 4;
+  const auto most_steps = progress.is_long_coda ? run_.steps * 5 / 4 : run_.steps / 4;
   while (progress.age / gap_ * gap_ < most_steps || progress.calm_steps > 0) {
     if (!reach_reading()) return Outcome::paused;
     const double energy = std::abs(trial_->rough_energy(amplitude_)) * real_units();
@@ -419,9 +507,11 @@ Outcome Tiers::twin() {
   if (progress.age == 0) {
     result = {.round_off_share = round_off_share(kForLaterRuns),
               .restored_lossily = run_.restored_lossily,
-              .highest_mean = progress.turn == Turn::usual ? 0 : result.highest_mean};
-    load_errors(result.round_off_share);
-    progress.reference = std::max(probe_energy_, trial_->rough_energy(amplitude_));
+              .highest_mean = progress.draws.count == 0 ? 0 : result.highest_mean};
+    load_errors(result.round_off_share, progress.draws.count);
+    const double first = trial_->rough_energy(amplitude_);
+    progress.reference = std::max(probe_energy_, first);
+    progress.first = first / progress.reference;
   }
   const auto readings = (run_.steps + gap_ - 1) / gap_;
   const double step_noise = kTwinNoise / static_cast<double>(gap_ * (readings + 2 * eighth_));
@@ -433,6 +523,7 @@ Outcome Tiers::twin() {
       2 + std::lround(8 / kLeastFolds * std::log1p(run_.findings->spread / kTwinRise));
   const auto is_decided = [&] {
     const auto past = progress.age - gap_ * readings;
+    if (is_short_twin()) return past >= 0 || has_enough_twins();
     if (past < 2 * gap_ * eighth_ || past % (gap_ * eighth_) != 0) return false;
     if (past >= kMostEighths * gap_ * eighth_) return true;
     // A wobble gets no further chances to fail it. A mode that grows does not calm down again.
@@ -450,6 +541,7 @@ Outcome Tiers::twin() {
     progress.lowest = std::min(progress.lowest * aged * aged, level);
     if (reading <= readings)
       progress.during += level + kFewModesLuck * std::max(level - kWobble * progress.lowest, 0.0);
+    note_sample(progress, reading, readings);
     if (reading > readings + 2 * eighth_ && (reading - readings - 1) % eighth_ == 0) {
       progress.last_during = progress.first_after;
       progress.first_after = std::exchange(progress.second_after, 0);
@@ -470,7 +562,7 @@ Outcome Tiers::twin() {
     }
     if (pause_()) return Outcome::paused;
   }
-  return is_twin_calm() ? Outcome::holds : Outcome::fails;
+  return is_short_twin() || is_twin_calm() ? Outcome::holds : Outcome::fails;
 }
 
 bool Tiers::has_risen() const {
@@ -482,19 +574,26 @@ bool Tiers::has_risen() const {
   return (middle + ends) / 3 - progress_->lowest_mean > kTwinNoise + by_chance;
 }
 
-// A steady rise may be that of one mode which feeds another, and so be far steeper in the run.
+// One mode that feeds another grows only by a power of the age, so no extra steps make up for a
+// small share of the kick. It may show as a steady rise, or hide behind the other modes' decay.
 Outcome Tiers::twins() {
   if (held_before(&Precedent::twin)) return Outcome::holds;
   TierProgress& progress = *progress_;
+  if (progress.age == 0 && progress.draws.count == 0)
+    progress.draws.restored_lossily = run_.restored_lossily;
+  run_.restored_lossily = progress.draws.restored_lossily;
   while (true) {
     if (const Outcome outcome = twin(); outcome != Outcome::holds) return outcome;
-    if (progress.turn == Turn::third_twin || !trial_->subject().comm->any(has_risen())) break;
+    TwinDraws& draws = progress.draws;
+    draws.has_risen = !is_short_twin() && draws.count + 1 < kRisingDraws &&
+                      trial_->subject().comm->any(has_risen());
+    if (++draws.count == kMostDraws) draws.most_exposure = HUGE_VAL;
+    if (!draws.has_risen && has_enough_twins()) break;
     trial_->exchanger().make_exact();
-    progress = {.trying = Tier::twin,
-                .scale = progress.scale,
-                .turn = progress.turn == Turn::usual ? Turn::second_twin : Turn::third_twin};
+    progress = {.trying = Tier::twin, .scale = progress.scale, .draws = progress.draws};
   }
   precedent_->twin.holds = precedent_->twin.age == progress.age;
+  precedent_->twin.most_exposure = progress.draws.most_exposure;
   return Outcome::holds;
 }
 
@@ -514,9 +613,9 @@ Outcome try_tiers(Trial& trial, const LossyRun& run, TierProgress& progress,
       return tiers.no_hump();
     if (outcome != Outcome::fails) return outcome;
     trial.exchanger().make_exact();
-    if (progress.turn == Turn::long_coda) return Outcome::fails;
+    if (progress.is_long_coda) return Outcome::fails;
   }
-  progress = {.trying = Tier::coda, .scale = progress.scale, .turn = Turn::long_coda};
+  progress = {.trying = Tier::coda, .scale = progress.scale, .is_long_coda = true};
   const Outcome outcome = tiers.coda();
   return outcome == Outcome::holds ? tiers.no_hump() : outcome;
 }

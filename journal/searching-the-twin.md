@@ -33,15 +33,58 @@ My first test of a rise took the highest late eighth against the lowest early on
 
 With both changes and the next, 627 fresh runs of all four kinds had 147 over. Only the short twin below missed one.
 
-**This is not zero.** One draw of one mode is one random number, and only the step's transpose could find the mode itself. The manual gives the odds.
+Three of 38 is a known wrong answer, so the work went on.
+
+## Draws until a mode cannot hide
+
+I printed the three twins that missed. Seed 287's energy fell smoothly from 0.74 to 0.36, as a sound damped solver's does. **Nothing in one curve could have told it,** since any sum of decays bends upward too.
+A mode's part in a draw is its expected part times the square of a Gaussian number. So one draw hides it with odds of `sqrt(energy x exposure)`, where the *exposure* is the booked error over the room that is left. That is 0.4 for a run that spends a quarter of its budget.
+
+| Option | Why not, or why |
+| --- | --- |
+| Spend less | The odds fall as the square root. To reach 2e-3 takes 7 more bits a value, in every shot |
+| Kicks at several ages in one twin | The fed mode is their integral, whose second degree of freedom is 40 times fainter than its first |
+| Go on for twice as long | It halves the odds, for the price of a whole draw |
+| Repeat the real run with a 64th of the noise | It measures the true error, but serves no later shot, and must replay the output's effects |
+| Seed the twin with the real noise, which the sum of the steps has | That knows only modes of frequency 0, such as this search's |
+| **Compare the draws with each other** | Many modes give every draw the same energy, whatever they do. So the draws' range bounds the part of a few, and damping hides nothing. `k` draws hide a mode with odds of `(range x exposure)^(k/2)` |
+
+Twins are now drawn until those odds are under 2e-3, and eight at most. Each must hold as before, and a rising one is still followed by full ones. The further ones end with the run's steps.
+They may end at a quarter or a half of those, with the range raised by the fourth power of what is left. A stored twin serves a later shot only up to the exposure that its draws cover.
+
+My first version gave later draws a checkpoint's error if the job had been stopped during the verdict. They then differed from the first by 5%, and a test of stops ran out of starts. All draws now have the first one's kinds of error.
+
+### The balance had the same hole
+
+With the twin mended, 2,000 fresh seeds of `shear` and 1,719 of `chain`, which has three modes in a row, had 182 over and **two misses by `balanced`,** at 1.73 and 1.02 tolerances. That is the main job's tier.
+The probe's drift from a fed mode falls as the root of the nodes, so a large grid always passes it. The real state's limit takes 8 e-folds for granted, where such a mode gains 3.
+
+A tighter limit on the real state would need 800 times less, which float32 does not have. But a fed mode *bends* a probe's energy by the same share on any grid, and a bias does not. So `feeds_no_mode` reads the second difference after 2, 4, 8 and more steps.
+Round-off falls behind the square of the age, so a sound solver passes once the draw is long enough. Up to three draws bring the odds to 2e-3.
+
+### What it finds, and costs
+
+| Family | Nodes | Fresh runs | Over | Missed |
+| --- | --- | --- | --- | --- |
+| `shear` | 256 to 4,096 | 4,000 | 88 | 0 |
+| `chain` | The same | 3,000 | 250 | 0 |
+
+Seeds 39, 287, 5215 and the balance's two now end exact.
+
+| Run | The verdict's steps before | Now |
+| --- | --- | --- |
+| `sbx-wave`, 50,000 steps on 64 x 64 x 16 nodes: the probes' part | 4 | 52, of 2,230. Larger grids need fewer |
+| `tiers_test`, 1,000 steps: closed box; sponge with `net_input` | 35; 5 | 43; 10 |
+| A sponge without it, leapfrog; staggered | 1,566; 1,566 | 1,806; 2,571 |
+| Attenuation; Runge-Kutta | 1,431; 1,431 | 2,436; 3,446 |
+| A CPML that has faded | 1,021 | 1,021 |
+
+A later shot pays none of that for its twin. No run's bytes have changed.
 
 ## A wave at its turn
 
 The balance took two steps of the real state. A wave that gains by its velocity gains nothing while it turns, and the mean gain around a turn goes as the square of the steps. On a large grid no probe sees one mode, so nothing else would.
 The limit now goes as that square too, up to 32 steps. A run in double still passes in two. One in float takes about ten more.
-
-Not mended, and seen only on paper: the limit takes a mode that matters to gain 8 e-folds over the run. One that feeds another gains 3, so the balance could pass 2.7 times the budget that is left.
-The probe must miss it too, which needs over 3,000 steps, or millions of nodes. A limit of 3 would cost a long balance seven times the steps.
 
 ## A short twin, which lost
 

@@ -25,6 +25,10 @@ I went through all that a step can book.
 
 So **the lottery made the charge, unless a bit flipped.** That is an inference, and I do not know why its difference was so large in that step. It has since been taken out, and no charge of a real step is now unbounded but round-off's.
 
+I also looked for memory that is read before it is written, in a warm resume from step 3 on five uneven slabs.
+Valgrind reports thousands of such reads. In the two logs that I read they begin in the strip decoder's `get_ranks`, whose bit readers fetch whole words, and I take them for false alarms.
+With `MALLOC_PERTURB_` at 0, 1, 64, 128 and 170, the state after 40 steps had the same bits, and so had the ledger. That held for a build with the lottery too. It does not test the stack.
+
 ## What can still overdraw at once
 
 Round-off is measured on the real state. Damage that makes the values large and leaves their energy alone is booked within a few steps, and the sum that would have seen it is dropped, since its pass is given up.

@@ -1,6 +1,6 @@
 """The main job's 50,000 steps on a small grid, with traces, capped links and a dozen faults.
 
-It takes about ten minutes, so the campaign leaves it out: python3 -m tests.faults.long_run FOLDER
+It takes some minutes, so the campaign leaves it out: python3 -m tests.faults.long_run FOLDER
 """
 import argparse
 import json
@@ -27,7 +27,7 @@ SUMMARY = ("verdict", "steps_given_up", "restarts", "error_estimate", "why_exact
 
 
 def run(trial: Trial, ranks: int) -> None:
-    """Every other fault strikes in a save. The rest come among the steps."""
+    """Every other fault strikes in a save. The rest come among the steps, and one after them."""
     trial.prepare(Nodes, 4, ranks, spares=1, environment={"SBX_HISTORY": ""})
     assert trial.rig
     trial.rig.set_rate(BYTES_PER_S)
@@ -43,6 +43,9 @@ def run(trial: Trial, ranks: int) -> None:
             time.sleep(trial.rng.uniform(0, 2))
         fault(trial, machine)
     trial.running(after=BUDGET_STEPS)
+    time.sleep(trial.rng.uniform(0, 5))
+    trial.kill_all()
+    trial.start()
     trial.finish()
 
 

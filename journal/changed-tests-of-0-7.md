@@ -166,3 +166,8 @@ The check of the node numbers and the upper limit are the same. The error must n
 
 [A balance now follows more probes, and a twin is compared with a second one](searching-the-twin.md#draws-until-a-mode-cannot-hide). So `verdict_test` allows a balance 15 steps, where it allowed 5, and the twin of a fading state 1,600, where it allowed 1,263.
 Both are limits on cost. No limit on an error, and no fault test, has changed.
+
+## The campaign's move to a shared folder
+
+`other_shapes` and `two_passes_kill_all` begin under `mpirun`, where each machine has its own `--out`, and end under `sbx run`, whose `--out` has another path. Since [folders are declared](declared-folders.md), that start is refused with 64 until it says `SBX_FOLDER=moved`. So these eleven scenarios failed at any seed, and nobody had run them since.
+Their last start now says so, as the manual asks. Their faults, limits, seeds and checks are the same.

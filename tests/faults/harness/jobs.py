@@ -12,6 +12,8 @@ from tests.faults.harness import processes
 
 SBX = str(BUILD / "bin/sbx")
 LAUNCHER = -1  # stands for a machine where one process starts them all
+# For a `Run` that follows a job whose machines each had their own --out, at other paths.
+TO_A_SHARED_OUT = {"SBX_FOLDER": "moved"}
 MPIRUN_ENVIRONMENT = {
     "OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
     "OMPI_MCA_rmaps_base_oversubscribe": "1", "OMPI_MCA_hwloc_base_binding_policy": "none",

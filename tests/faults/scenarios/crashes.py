@@ -3,7 +3,7 @@ import signal
 
 from bench.rig import Rig
 from tests.faults.harness import processes
-from tests.faults.harness.jobs import LAUNCHER, Job, Mpirun, Nodes, Run, Supervise
+from tests.faults.harness.jobs import LAUNCHER, TO_A_SHARED_OUT, Job, Mpirun, Nodes, Run, Supervise
 from tests.faults.harness.probe import ENDING_STAGES, GATE_STAGES, RESTORE_STAGES, SAVE_STAGES
 from tests.faults.harness.problem import STEPS
 from tests.faults.harness.trial import Trial
@@ -352,7 +352,7 @@ def other_shapes(trial: Trial, compress: str) -> None:
         trial.launch(Mpirun, machines, ranks, layout=layout)
         trial.running()
         trial.kill_all()
-    trial.launch(Run, 4, 4)
+    trial.launch(Run, 4, 4, environment=TO_A_SHARED_OUT)
     trial.finish()
 
 

@@ -3,7 +3,7 @@ import signal
 import time
 
 from tests.faults.harness import processes
-from tests.faults.harness.jobs import LAUNCHER, Job, Mpirun, Nodes, Run
+from tests.faults.harness.jobs import LAUNCHER, TO_A_SHARED_OUT, Job, Mpirun, Nodes, Run
 from tests.faults.harness.problem import STEPS, TURN, Problem
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios.batch import resume_on_new_machines
@@ -26,7 +26,7 @@ def two_passes_kill_all(trial: Trial, step: int, stage: str) -> None:
     trial.reach(stage, after=step)
     trial.kill_all()
     trial.wipe(trial.rng.randrange(4))
-    trial.launch(Run, 4, trial.rng.choice([4, 5, 7]), layout="slabs")
+    trial.launch(Run, 4, trial.rng.choice([4, 5, 7]), environment=TO_A_SHARED_OUT, layout="slabs")
     trial.finish()
 
 

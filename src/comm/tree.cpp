@@ -45,6 +45,13 @@ std::vector<int> binary(int count) {
 
 Tree Tree::wide(std::span<const int> machines, int rank) { return {machines, rank, shallow, flat}; }
 
+int Tree::wide_depth(int machines) {
+  const std::vector<int> parents = shallow(machines);
+  int depth = 0;
+  for (int machine = machines - 1; machine > 0; machine = parents[machine]) ++depth;
+  return depth;
+}
+
 Tree Tree::narrow(std::span<const int> machines, int rank) {
   return {machines, rank, binary, binary};
 }

@@ -13,6 +13,8 @@ class Tree {
  public:
   /// For short messages: two hops between machines at most, up to 1,057 of them.
   static Tree wide(std::span<const int> machines, int rank);
+  /// How many hops between machines it has from the root to the farthest, among that many.
+  static int wide_depth(int machines);
   /// For long ones, which pass through it in chunks. A machine sends to two others at most. Their
   /// numbers differ from its own by a power of two, like those of a launcher's neighbours.
   static Tree narrow(std::span<const int> machines, int rank);

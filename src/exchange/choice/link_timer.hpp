@@ -1,6 +1,9 @@
 // Times the link by rehearsing a plan's traffic between machines, at a scale of some milliseconds.
+// Among many machines with slow links, it takes the typical link's time instead.
 #pragma once
 
+#include <limits>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -22,7 +25,7 @@ class LinkTimer {
   /// The better of two timings, for when there are no steps yet to show up a hiccup.
   [[nodiscard]] double first_seconds_per_byte() const { return first_s_per_byte_; }
   /// What `time` takes if it need not grow its size.
-  [[nodiscard]] double usual_cost_s() const;
+  [[nodiscard]] double usual_cost_s() const { return usual_cost_s_; }
   /// The time that one message may take between machines.
   [[nodiscard]] double latency_s() const { return latency_s_; }
 
@@ -32,17 +35,22 @@ class LinkTimer {
 
   static Traffic far_traffic(const std::vector<Block>& blocks, const Placement& placement,
                              int value_bytes);
-  [[nodiscard]] double hop_s(const Placement& placement) const;
+  [[nodiscard]] double hop_s() const;
+  [[nodiscard]] std::optional<LinkTiming> time_among_many() const;
+  LinkTiming time_by_rehearsal();
+  void time_first();
   /// Sends `part` times the traffic, and at least a byte to each peer. Returns the longest time.
   [[nodiscard]] double rehearse(double part) const;
 
   const comm::Communicator* comm_;
+  std::vector<int> machines_;
   Traffic out_;
   Traffic in_;
   double all_bytes_ = 0;  ///< Of the busiest rank.
   double bytes_;          ///< To rehearse with, as it turned out last time.
   double latency_s_ = 0;
-  double last_overhead_s_ = 0;
+  double last_overhead_s_ = std::numeric_limits<double>::max();
+  double usual_cost_s_ = 0;
   double first_s_per_byte_ = 0;
 };
 

@@ -10,6 +10,7 @@
 #include "comm/communicator.hpp"
 #include "exchange/choice/policy.hpp"
 #include "exchange/layout/chunks.hpp"
+#include "exchange/transport/pacer.hpp"
 
 namespace sbx::exchange {
 
@@ -26,8 +27,10 @@ class LinkTimer {
   [[nodiscard]] double first_seconds_per_byte() const { return first_s_per_byte_; }
   /// What `time` takes if it need not grow its size.
   [[nodiscard]] double usual_cost_s() const { return usual_cost_s_; }
-  /// The time that one message may take between machines.
-  [[nodiscard]] double latency_s() const { return latency_s_; }
+  /// Gives the pacer that speed, and what the timings have shown besides.
+  void set_up(Pacer& pacer, double s_per_byte) const {
+    pacer.set_link(1 / s_per_byte, latency_s_, is_typical_);
+  }
 
  private:
   /// Peers and their bytes, in ring order from the next rank.
@@ -36,7 +39,7 @@ class LinkTimer {
   static Traffic far_traffic(const std::vector<Block>& blocks, const Placement& placement,
                              int value_bytes);
   [[nodiscard]] double hop_s() const;
-  [[nodiscard]] std::optional<LinkTiming> time_among_many() const;
+  std::optional<LinkTiming> time_among_many();
   LinkTiming time_by_rehearsal();
   void time_first();
   /// Sends `part` times the traffic, and at least a byte to each peer. Returns the longest time.
@@ -48,7 +51,8 @@ class LinkTimer {
   Traffic in_;
   double all_bytes_ = 0;  ///< Of the busiest rank.
   double bytes_;          ///< To rehearse with, as it turned out last time.
-  double latency_s_ = 0;
+  double latency_s_ = 0;  ///< The time that one message may take between machines.
+  bool is_typical_ = false;  ///< Of the last timing.
   double last_overhead_s_ = std::numeric_limits<double>::max();
   double usual_cost_s_ = 0;
   double first_s_per_byte_ = 0;

@@ -12,7 +12,7 @@ We went through the counters of [the rehearsals](rehearsals-of-0-7.md), machine 
 - The timing was the *longest* time of any rank in a flood of all peers. So it read that machine, and TCP's timeouts.
 - A machine that is behind has its arrivals already, so it sends by the clock for catching up. That ran at the square root of its ranks times the timing, 12 MB/s, and lost what passed while the machine did not run. So the slowest machine set the timing, and the timing then slowed that machine.
 
-Our first guess from the counters was that its core explained everything. But a step in which it got 30% of its core was quicker than one in which it got 48%, and the first had a timing of 4.8 and the second of 4.1.
+Our first guess from the counters was that its core explained everything. But a step in which it got 30% of its core took 17 s, and one in which it got 48% took 20. We then put that down to a higher timing, which was wrong too: both had 4.1.
 The counters cannot say how much is the core and how much the clock.
 
 So we wrote a throwaway simulation around the real pacer: pencils on 144 machines of nine ranks, four transposes in turn, one core for each machine with 11 ns for each byte either way, stolen time, 6 ms of wire, queues of 1 MB and TCP's timeouts.
@@ -47,7 +47,7 @@ It has no latency, since this kernel has no `netem`. A slow machine was one whos
 | | Before | Now |
 | --- | --- | --- |
 | 20 machines of five ranks at 8 MB/s, with one slow and the rest stalling for 5%: the timing | 3.9 | 6.8 |
-| Its six raw steps in s, one run each. Their bytes need 9.8 | 13.6 | 12.2 |
+| Its six raw steps in s, one run each. Their bytes need 9.4 | 13.6 | 12.2 |
 | Four machines of two ranks at 25 MB/s a rank, with queues of 0.3 MB: 30 raw steps in s | 7.0, 6.9, 6.9 | 6.9, 6.8, 6.8 |
 | Two at 100 MB/s a rank: 60 raw steps | 5.1, 5.1, 5.2 | 5.0, 5.0, 5.2 |
 

@@ -49,9 +49,9 @@ class LinkTimer {
   std::vector<int> machines_;
   Traffic out_;
   Traffic in_;
-  double all_bytes_ = 0;  ///< Of the busiest rank.
-  double bytes_;          ///< To rehearse with, as it turned out last time.
-  double latency_s_ = 0;  ///< The time that one message may take between machines.
+  double all_bytes_ = 0;     ///< Of the busiest rank.
+  double bytes_;             ///< To rehearse with, as it turned out last time.
+  double latency_s_ = 0;     ///< The time that one message may take between machines.
   bool is_typical_ = false;  ///< Of the last timing.
   double last_overhead_s_ = std::numeric_limits<double>::max();
   double usual_cost_s_ = 0;

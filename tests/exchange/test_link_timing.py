@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from bench import workloads
-from bench.rig import BUILD, Job, Rig, RigError
+from bench.rig import BUILD, Command, Job, Rig, RigError
 
 MACHINES = 17
 RATE = 1e6  # So slow that a busy host's delays are a small part of a timing.
@@ -18,8 +18,8 @@ def test_one_slow_machine_among_many_does_not_set_the_timing(tmp_path: Path) -> 
     except RigError as error:
         pytest.skip(str(error))
     workload = replace(workloads.LONG_RUN, grid=(34, 34, 16), layout="slabs", steps=2)
-    command = [BUILD / "bin/sbx-wave", workload.write(tmp_path), "--out", tmp_path / "out",
-               "--set", "compress=off", "--set", "checkpoint_every_s=0"]
+    command: Command = [BUILD / "bin/sbx-wave", workload.write(tmp_path), "--out", tmp_path / "out",
+                        "--set", "compress=off", "--set", "checkpoint_every_s=0"]
     with rig:
         rig.set_rate(RATE / 4, [5])
         Job(rig, tmp_path, MACHINES, command).wait(300)

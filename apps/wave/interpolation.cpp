@@ -6,6 +6,12 @@
 #include <utility>
 
 namespace wave {
+namespace {
+
+/// Of the filter that resamples a wavelet, in samples or steps.
+constexpr double kRadius = 16;
+
+}  // namespace
 
 double windowed_sinc(double distance, double radius, double shape) {
   if (distance == 0) return 1;
@@ -16,9 +22,12 @@ double windowed_sinc(double distance, double radius, double shape) {
          std::cyl_bessel_i(0, shape);
 }
 
+double SampledWavelet::end_s(double dt_s) const {
+  return first_s + interval_s * std::ssize(samples) + kRadius * std::max(dt_s, interval_s);
+}
+
 double SampledWavelet::at(double time_s, double dt_s) const {
   // Within 2e-5 up to 0.8 of the Nyquist frequency.
-  constexpr double kRadius = 16;
   constexpr double kShape = 10;
   constexpr double kRoundOff = 1e-6;
   const double centre = (time_s - first_s) / interval_s;

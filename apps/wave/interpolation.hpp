@@ -18,6 +18,8 @@ struct SampledWavelet {
 
   /// Without the frequencies that steps of `dt_s` cannot hold.
   [[nodiscard]] double at(double time_s, double dt_s) const;
+  /// After this time `at` gives 0.
+  [[nodiscard]] double end_s(double dt_s) const;
   [[nodiscard]] double peak() const;
   /// The root mean square of its frequencies.
   [[nodiscard]] double typical_hz() const;

@@ -63,6 +63,9 @@ struct Sponge {
   }
 };
 
+/// `exp` of minus this is 0 in a `double`.
+inline constexpr double kSilentExponent = 1000;
+
 struct Problem {
   Index3 grid{};
   Vector3 spacing_m{};
@@ -133,10 +136,22 @@ struct Problem {
     double decay = 1;
     for (const auto& [point, peak_hz, delay_s, amplitude] : some) {
       const double q = std::pow(std::numbers::pi * peak_hz * (n * dt_s - delay_s), 2);
-      if (q <= 1000 && std::exchange(last_q, q) != q) decay = std::exp(-q);
-      values.push_back(q > 1000 ? 0 : amplitude * (1 - 2 * q) * decay);
+      if (q <= kSilentExponent && std::exchange(last_q, q) != q) decay = std::exp(-q);
+      values.push_back(q > kSilentExponent ? 0 : amplitude * (1 - 2 * q) * decay);
     }
     return values;
+  }
+
+  /// In the steps after this one, all `wavelets` are 0. It may be past any count of steps.
+  [[nodiscard]] double last_firing_step() const {
+    double end_s = 0;
+    for (const Source& source : sources) {
+      const double length_s = wavelet.samples.empty()
+                                  ? std::sqrt(kSilentExponent) / (std::numbers::pi * source.peak_hz)
+                                  : wavelet.end_s(dt_s);
+      end_s = std::max(end_s, source.delay_s + length_s);
+    }
+    return end_s / dt_s + 1;
   }
 };
 

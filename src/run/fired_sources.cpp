@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/checksum.hpp"
+#include "base/nonzeros.hpp"
 #include "base/serial.hpp"
 
 namespace sbx::run {
@@ -53,10 +54,10 @@ void FiredSources::add(std::int64_t steps_done, std::span<const double> amplitud
   sums_.projections.resize(count);
   sums_.peaks.resize(count);
   const double weight = weight_of(steps_done);
-  for (std::size_t source = 0; source < amplitudes.size(); ++source) {
-    sums_.projections[source] += weight * amplitudes[source];
-    sums_.peaks[source] = std::max(sums_.peaks[source], std::abs(amplitudes[source]));
-  }
+  base::for_each_nonzero(amplitudes, [&](std::size_t source, double amplitude) {
+    sums_.projections[source] += weight * amplitude;
+    sums_.peaks[source] = std::max(sums_.peaks[source], std::abs(amplitude));
+  });
 }
 
 // Errors of round-off add up as the root of the steps.

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "base/checksum.hpp"
+#include "base/nonzeros.hpp"
 #include "record/nodes.hpp"
 #include "verify/identity.hpp"
 
@@ -57,12 +58,11 @@ Amplitudes::Amplitudes(Trial& trial,
           highs_.size(), amplitudes.size(), n);
       return;
     }
-    for (std::size_t i = 0; i < amplitudes.size(); ++i) {
-      if (amplitudes[i] == 0) continue;  // Most are, in a long run.
-      highs_[i] = std::max(highs_[i], amplitudes[i]);
-      lows_[i] = std::min(lows_[i], amplitudes[i]);
-      projections_[n].add(weights[i], amplitudes[i]);
-    }
+    base::for_each_nonzero(amplitudes, [&](std::size_t i, double amplitude) {
+      highs_[i] = std::max(highs_[i], amplitude);
+      lows_[i] = std::min(lows_[i], amplitude);
+      projections_[n].add(weights[i], amplitude);
+    });
     if (also) also(n, amplitudes);
     if (!std::isfinite(projections_[n].sum))
       complaint = fmt::format("sources gave an amplitude that is not finite for step {}", n);
@@ -257,10 +257,9 @@ StepProjections Amplitudes::mark_amplitudes(Trial& trial, std::span<const std::u
   std::ignore = Amplitudes(trial, [&](std::int64_t n, std::span<const double> amplitudes) {
     if (n == 0) weights = weights_of_sources(amplitudes.size());
     units.resize(amplitudes.size());
-    for (std::size_t i = 0; i < amplitudes.size(); ++i) {
-      if (amplitudes[i] != 0)
-        sources[n].add(weights[i], units[i] > 0 ? amplitudes[i] / units[i] : 1);
-    }
+    base::for_each_nonzero(amplitudes, [&](std::size_t i, double amplitude) {
+      sources[n].add(weights[i], units[i] > 0 ? amplitude / units[i] : 1);
+    });
   });
   return {std::move(sources)};
 }
@@ -277,11 +276,11 @@ StepProjections Amplitudes::mark(const LocalSteps& steps, std::span<const std::u
   std::vector<std::int64_t> onsets(own.size(), kNever);
   const auto weights = weights_of_sources(own.size());
   const auto note = [&](std::int64_t n, std::span<const double> amplitudes) {
-    for (std::size_t i = 0; i < std::min(units.size(), amplitudes.size()); ++i) {
-      if (amplitudes[i] == 0) continue;
-      sources[n].add(weights[i], amplitudes[i] / units[i]);
-      if (std::abs(amplitudes[i]) > tail * units[i]) onsets[i] = std::min(onsets[i], n);
-    }
+    const auto known = amplitudes.first(std::min(units.size(), amplitudes.size()));
+    base::for_each_nonzero(known, [&](std::size_t i, double amplitude) {
+      sources[n].add(weights[i], amplitude / units[i]);
+      if (std::abs(amplitude) > tail * units[i]) onsets[i] = std::min(onsets[i], n);
+    });
   };
   if (!empty()) trial_->list_sources(note);
   trial_->subject().comm->broadcast(onsets, 0);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <limits>
 #include <numeric>
 
 #include "record/allotment.hpp"
@@ -258,6 +259,30 @@ void MeasuredRounding::add_round_off(double amplitude, std::uint64_t seed) const
       value = static_cast<T>(value + unit * static_cast<double>(static_cast<std::int64_t>(bits)));
     });
   });
+}
+
+// Such an array may hold a large value that stands still, of which the noise has none. Two runs
+// round it apart by less than the type's epsilon, for a noise that is uniform within that.
+void MeasuredRounding::add_real_round_off(std::int64_t steps, double scale,
+                                          std::uint64_t seed) const {
+  State& state = trial_->state();
+  for (std::size_t array = 0; array < state.size(); ++array) {
+    if (findings_->shares[array] != 0 || state[array].constant) continue;
+    std::vector<std::byte> noise;
+    state.visit(array, [&](auto values) {
+      noise.assign(std::as_bytes(values).begin(), std::as_bytes(values).end());
+    });
+    trial_->real_state().put_back(array);
+    state.visit(array, [&]<class T>(std::span<T> values) {
+      const double unit = 0x1p-63 * scale * std::numeric_limits<T>::epsilon() *
+                          std::sqrt(static_cast<double>(steps) / 2);
+      const auto* before = reinterpret_cast<const T*>(noise.data());
+      for_each_node(values, state[array], ~((seed << 32) + array), [=](T& value, auto bits, auto) {
+        const double error = unit * value * static_cast<double>(static_cast<std::int64_t>(bits));
+        value = static_cast<T>(before[&value - values.data()] + (std::isfinite(error) ? error : 0));
+      });
+    });
+  }
 }
 
 void MeasuredRounding::tie_state() const {

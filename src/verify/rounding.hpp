@@ -35,6 +35,9 @@ class MeasuredRounding {
   void load_reachable_state();
   /// Adds a probe to the state, as far as rounding could.
   void add_round_off(double amplitude, std::uint64_t seed) const;
+  /// Adds what so many steps' rounding of the real state would, times `scale`, to the arrays with
+  /// no energy.
+  void add_real_round_off(std::int64_t steps, double scale, std::uint64_t seed) const;
   /// Gives a probe the ties that real states have.
   void tie_state() const;
 

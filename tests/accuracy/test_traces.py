@@ -106,6 +106,14 @@ def test_a_drift_that_the_first_draw_of_the_audit_all_but_misses(seed: int) -> N
     mpirun([PYTHON, ROOT / "tests/accuracy/one_mode_search.py", str(seed), "1"], (1, 1))
 
 
+@pytest.mark.parametrize("seed", [pytest.param(53, id="a memory with a large constant"),
+                                  pytest.param(44, id="an output with a large constant"),
+                                  pytest.param(82, id="a body that only earlier boxes gave noise")])
+def test_an_error_that_the_present_noise_does_not_make(seed: int) -> None:
+    mpirun([PYTHON, "-m", "mpi4py", "-m", "tests.accuracy.rounding_search", str(seed), "1"], (1, 1),
+           env={"PYTHONPATH": f"{BUILD}/python:{ROOT}"})
+
+
 def test_noise_that_grows_faster_than_a_drift() -> None:
     assert float(mpirun([PYTHON, ROOT / "tests/accuracy/resonators_client.py"], (1, 1)).stdout) < 1
 

@@ -1,5 +1,7 @@
 #include "checkpoint/protocol/lookup.hpp"
 
+#include <algorithm>
+
 namespace sbx::checkpoint {
 namespace {
 
@@ -21,14 +23,24 @@ Lookup::Lookup(const Cluster& cluster, const StoresFound& found)
     const auto& store = found.machines[m];
     if (!store) continue;
     add_records(*store, {cluster.keepers()[m]});
-    for (const PieceId& id : store->pieces) pieces_[id].push_back(m);
+    for (const PieceId& id : store->pieces) pieces_[id.set].push_back({id.rank, m});
   }
   for (const auto& [machine, pieces] : found.stranded) {
-    for (const PieceId& id : pieces) pieces_.try_emplace(id, 1, machine);
+    for (const PieceId& id : pieces) {
+      stranded_.try_emplace(id, machine);
+      pieces_[id.set].push_back({id.rank});
+    }
   }
-  if (!found.archive) return;
-  add_records(*found.archive, {0, Place::archive});
-  for (const PieceId& id : found.archive->pieces) pieces_.try_emplace(id);
+  if (found.archive) {
+    add_records(*found.archive, {0, Place::archive});
+    for (const PieceId& id : found.archive->pieces) pieces_[id.set].push_back({id.rank});
+  }
+  for (auto& [set, files] : pieces_) std::ranges::sort(files);
+}
+
+std::span<const Lookup::File> Lookup::files_of(const SetId& id) const {
+  const auto found = pieces_.find(id);
+  return found == pieces_.end() ? std::span<const File>() : found->second;
 }
 
 std::vector<Source> Lookup::sources_of_manifest(const SetId& id) const {
@@ -40,12 +52,22 @@ std::vector<Source> Lookup::sources_of_list(const SetId& id) const {
 }
 
 std::vector<int> Lookup::machines_with(const PieceId& id) const {
-  return value_or_empty(pieces_, id);
+  std::vector<int> machines;
+  for (const File& file : std::ranges::equal_range(files_of(id.set), id.rank, {}, &File::rank)) {
+    if (file.machine >= 0) machines.push_back(file.machine);
+  }
+  if (machines.empty() && stranded_.contains(id)) machines.push_back(stranded_.at(id));
+  return machines;
 }
 
 std::size_t Lookup::count_named(const PieceSet& set) const {
-  return std::distance(pieces_.lower_bound({set.id, 0}),
-                       pieces_.lower_bound({set.id, static_cast<int>(set.pieces.size())}));
+  std::size_t count = 0;
+  for (int next = 0; const File& file : files_of(set.id)) {
+    if (file.rank < next || file.rank >= std::ssize(set.pieces)) continue;
+    next = file.rank + 1;
+    ++count;
+  }
+  return count;
 }
 
 bool Lookup::has_all(const PieceSet& set) const { return count_named(set) == set.pieces.size(); }

@@ -29,12 +29,21 @@ class Lookup {
   void take_any_problem() { takes_any_problem_ = true; }
 
  private:
+  struct File {
+    int rank = 0;
+    int machine = -1;  ///< Negative for the archive, or for a store that is stranded.
+    auto operator<=>(const File&) const = default;
+  };
+
+  std::span<const File> files_of(const SetId& id) const;
   std::size_t count_named(const PieceSet& set) const;
 
   const Cluster* cluster_;
   std::map<SetId, std::vector<Source>> manifests_;
   std::map<SetId, std::vector<Source>> lists_;
-  std::map<PieceId, std::vector<int>> pieces_;  ///< With no machines if only the archive has it.
+  /// Sorted. A large job has 100,000, and a start lists them several times.
+  std::map<SetId, std::vector<File>> pieces_;
+  std::map<PieceId, int> stranded_;
   std::string disk_failure_;
   bool takes_any_problem_ = false;
 };

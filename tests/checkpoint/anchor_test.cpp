@@ -184,6 +184,21 @@ TEST(Anchor, RestartsNeitherLoseNorRenewItNorAddGroups) {
   EXPECT_THAT(anchors.size(), testing::AllOf(testing::Ge(4), testing::Le(kRestarts / 2)));
 }
 
+TEST(Anchor, IsLeftToTheNextStartOnceARestartIsAgreed) {
+  Schedule schedule(1, 8, 0);
+  schedule.plan.settings.is_large = true;
+  schedule.plan.saves = 3 * kSavesPerAnchor;
+  Job& job = schedule.launch();
+  schedule.site().run_until([&] { return job.anchor().has_value(); });
+  const SetId first = job.anchor().value().id();
+  job.expect_restart();
+  schedule.await(job);
+  EXPECT_EQ(job.anchor().value().id(), first);
+  schedule.plan.saves = 1;
+  const Job& next = schedule.run();
+  EXPECT_EQ(next.anchor().value().id(), next.newest().value().id());
+}
+
 TEST(Anchor, GivesWayOnFullDisks) {
   Schedule schedule(1, 8, 0);
   schedule.plan.settings.is_large = true;

@@ -51,6 +51,7 @@ Task<bool> Coordinator::spread(SetId id) {
 }
 
 Task<> Coordinator::tend_anchor() {
+  if (expects_restart_) co_return;
   const double began_s = cluster_.world().now_s();
   bool holds = anchor_ && !is_anchor_due(cluster_.settings(), *anchor_, newest_.value());
   if (holds && !is_anchor_mended_) holds = is_anchor_mended_ = co_await spread(anchor_->state().id);

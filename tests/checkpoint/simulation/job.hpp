@@ -79,6 +79,7 @@ class Job {
   Incarnation incarnation() const;
   const std::optional<Manifest>& newest() const { return coordinator_->newest(); }
   const std::optional<Manifest>& anchor() const { return coordinator_->anchor(); }
+  void expect_restart() { coordinator_->expect_restart(); }
 
   std::int64_t bytes_between_machines() const { return bytes_between_machines_; }
   /// By one rank to other machines.

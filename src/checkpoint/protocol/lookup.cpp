@@ -53,8 +53,10 @@ std::vector<Source> Lookup::sources_of_list(const SetId& id) const {
 
 std::vector<int> Lookup::machines_with(const PieceId& id) const {
   std::vector<int> machines;
-  for (const File& file : std::ranges::equal_range(files_of(id.set), id.rank, {}, &File::rank)) {
-    if (file.machine >= 0) machines.push_back(file.machine);
+  const std::span<const File> files = files_of(id.set);
+  for (auto file = std::ranges::lower_bound(files, File{id.rank, 0});
+       file != files.end() && file->rank == id.rank; ++file) {
+    machines.push_back(file->machine);
   }
   if (machines.empty() && stranded_.contains(id)) machines.push_back(stranded_.at(id));
   return machines;

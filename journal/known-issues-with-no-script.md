@@ -21,6 +21,7 @@ Each test failed before its fix.
 | `copied_survey_with_cleared_stores` | A copy opens its finished shots, so as to get branches of their stores. The line said any new place, but a moved folder passes |
 | `long_double_trap_on_a_thread` | [The x87 unit traps too late](bugs/traps-on-other-threads.md) |
 | `memory_of_small_ranks` | [The fixed cost](bugs/memory_of_small_ranks.md) is 3.6 MB a rank. Two ranks on 48 x 32 x 40 took 2.15, 2.26 and 2.67 times raw's memory, and on 128 x 96 x 96 1.12 |
+| `second_pass_restarts_exactly` | [The cut is chosen for the first tolerance](bugs/second-pass-in-double-went-exact.md), and a second pass at a few millionths has no room for it while the field is smooth. To be exact is then right. Only planning the operator again would help, and the client owns it |
 
 ## Limits, now in the manual
 

@@ -191,6 +191,12 @@ TEST(Blocks, PassTheirHubsWorkOnIfTheyAreSlowButNotInTestSteps) {
     bytes_of_the_rest();
     EXPECT_LT(bytes_of_the_rest(), 0.9 * at_first);
     EXPECT_EQ(test_step(), even);
+    // One of these comes straight after a move from one deal by speed to another.
+    slow_row = 0;
+    for (int n = 0; n < 26; ++n) {
+      step();
+      EXPECT_EQ(test_step(), even);
+    }
   }
   spectral::star::change_timing_in_test = nullptr;
 }

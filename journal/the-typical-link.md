@@ -53,6 +53,19 @@ It has no latency, since this kernel has no `netem`. A slow machine was one whos
 
 Each pair of runs ended with the same energy. The rig reproduces the low timing, but hardly its cost: with a sixth of the true speed written in, 12 machines of eight ranks took 3.20 s a step, and with the true speed 3.08 to 3.92.
 
+## The right timing slowed the lossy steps
+
+The star's steps are paced by the same timing. On 25 machines of two ranks at 4 MB/s, with BBR, queues of 0.3 MB, stalls and one slow machine, 100 lossy steps took 18.5 s where they had taken 17.0. So we wrote speeds in, by turns of eight steps within one run.
+
+| The pacer's speed, MB/s | Median step in ms, of 88 | Parcels of one machine |
+| --- | --- | --- |
+| First run: 0.7; 2.7; 4 | 126; 158; 153 | |
+| Second run: 1; 4 | 141; 158 | 22; 22 |
+| The same at 4, with small frames always held for others | 152 | 21 |
+
+We had expected that a higher speed would let small frames leave sooner, in more messages. It did not. But in the first run that machine resent 10, 29 and 40 segments, so we infer that wider windows overflow a hub's queue.
+**With a typical link's timing, lumps now start at a quarter of it.** That is about where the main job has run so far, by accident. The speed that an exchange has shown still raises it, by a fifth in each step that waits for the clock.
+
 ## What lost
 
 | Idea | Why |

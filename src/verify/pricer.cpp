@@ -27,7 +27,10 @@ double Pricer::sensitivity(exchange::Use use) {
 }
 
 std::optional<UseCost> Pricer::cost(exchange::Use use, std::size_t shaped_bands) {
-  const std::span shares = trial_->exchanger().census(use.plan).lossy_shares;
+  const exchange::Census& census = trial_->exchanger().census(use.plan);
+  // The star's codec shapes no noise. See journal/no-shaping-on-the-star.md.
+  if (census.stands_in) shaped_bands = 0;
+  const std::span shares = census.lossy_shares;
   std::vector<std::size_t> filled;
   for (std::size_t group = 0; group < shares.size(); ++group) {
     if (shares[group] > 0) filled.push_back(group);

@@ -200,6 +200,18 @@ TEST(Looks, GoByWholeBlocksIfAnOperatorsInputIsNotTheState) {
   }
 }
 
+// Only a long run measures how to shape its noise, and the star shapes none.
+TEST(Prices, TakeNoMoreStepsInALongRunOnTheStar) {
+  std::vector<int> calls;
+  for (const std::int64_t last_step : {100, 1000}) {
+    Tank tank(long_budget(), 0);
+    tank.solver.last_step = last_step;
+    tank.solver.before_steps = [&](std::int64_t) { calls.push_back(tank.calls); };
+    EXPECT_GT(tank.solve().error_estimate, 0);
+  }
+  EXPECT_LE(calls.at(1), calls.at(0));
+}
+
 // A sum that failed would have its steps taken again.
 TEST(Strides, ASaveAtAnyPlaceTakesFewSteps) {
   const Folder folder;

@@ -76,3 +76,14 @@ They are now spread over a twelfth. From an interval of 384 steps on that change
 
 **Time in steps that count,** with a loss every `M` seconds, is about `1 - (R + L) / M - sqrt(2 C / M)`, for a restart `R` and a time `L` from a save's step until it is saved.
 For 80% at 210 s with a restart of 20 s and `L` of 3 s, a save may cost only 0.9 s. That is arithmetic, and no job has shown it.
+
+## The save straight after a restart
+
+On 480 machines a restart saved three steps after its resume, which held it for 7 s. Two things can cause that.
+Young's rule needs a timed step, and until then the early saves applied, though the last start had saved. And the interval ran from the restore, so 25 s of checks counted as work that a failure would lose. Every restart repeats those.
+
+Now a start that is stepping waits for the timing, and its first interval begins with its first step. A start that has measured new prices still counts its checks, and saves at once if they were dear. So does one whose forerunner saved nothing.
+The gain is at most one save in each restart. It has been tested on `Interval` alone, and not timed on separate machines.
+
+A save's own tests were left as they are. On one host, with a save in 100 steps, a save cost 12 plain steps of CPU time: 5.5 for the sum's test, 4.6 for the piece and 1.7 for the comparison.
+One trial for both tests would spare about 0.5, and each of the others needs a new design.

@@ -247,6 +247,18 @@ TEST(Interval, SavesDearChecksAtOnceAndThenByTheStartsAge) {
   }
 }
 
+TEST(Interval, ARestartSavesOnlyOnceItHasStepsOrNewPricesToLose) {
+  for (const bool has_new_prices : {false, true}) {
+    Interval interval(600, 2, 0, {100, 200});
+    interval.note_first_step(40, !has_new_prices);
+    EXPECT_EQ(interval.after_s(-40, 0, {.step = 200, .is_stepping = true}), 600);
+    EXPECT_EQ(interval.after_s(-40, 0, {.step = 200}), has_new_prices ? 0 : 1);
+    const double by_rate_s = std::sqrt(2 * 4 * 100);
+    EXPECT_NEAR(interval.after_s(-40, 0, {200, 2, 2}), (has_new_prices ? 0 : 40) + by_rate_s, 1e-9);
+    EXPECT_NEAR(interval.after_s(0, 0, {200, 2, 2}), by_rate_s, 1e-9);
+  }
+}
+
 TEST(Interval, ACalmRunGoesByItsMachines) {
   const auto interval_s = [](std::int64_t machines, const std::vector<std::int64_t>& failures) {
     Interval interval(600, std::ssize(failures), 0, failures);

@@ -43,9 +43,12 @@ Interval::Interval(double every_s, std::int64_t failures, std::int64_t fruitless
 
 double Interval::after_s(double age_s, double longest_save_s, const StepRate& rate) const {
   double wanted_s = std::max(first_s_, age_s / 2);
-  if (failure_steps_.size() > (machines_ >= kManyMachines ? 0 : 1) && rate.timed_steps > 0 &&
-      longest_s_ < kNever) {
-    wanted_s = std::min(by_youngs_rule_s(rate), was_fruitless_ ? wanted_s : kNever);
+  if (failure_steps_.size() > (machines_ >= kManyMachines ? 0 : 1) && longest_s_ < kNever &&
+      (rate.timed_steps > 0 || rate.is_stepping)) {
+    // Every start repeats such checks, so a save would spare none of their time.
+    const double repeated_s = age_s < 0 && are_checks_saved_ ? checks_s_ : 0;
+    const double by_rate_s = rate.timed_steps > 0 ? repeated_s + by_youngs_rule_s(rate) : kNever;
+    wanted_s = std::min(by_rate_s, was_fruitless_ ? wanted_s : kNever);
   } else if (checks_s_ >= kDearChecks_s && longest_s_ < kNever) {
     wanted_s = std::min(wanted_s, after_dear_checks_s(age_s, rate));
   }

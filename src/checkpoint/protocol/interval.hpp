@@ -13,6 +13,7 @@ struct StepRate {
   std::int64_t step = 0;
   std::int64_t timed_steps = 0;
   double timed_s = 0;
+  bool is_stepping = false;  ///< Then some steps will soon have been timed.
 };
 
 /// The time from one save to the next: Young's `sqrt(2 C M)`, for a save's cost `C` and the mean
@@ -26,10 +27,11 @@ class Interval {
   explicit Interval(double every_s, std::int64_t failures = 0, std::int64_t fruitless = 0,
                     std::vector<std::int64_t> failure_steps = {});
 
-  /// The first step has come so long after the restore, which `found` a checkpoint or not.
-  void note_first_step(double checks_s, bool found) {
+  /// The first step has come so long after the restore, whose checkpoint may have all that the
+  /// checks have found.
+  void note_first_step(double checks_s, bool are_saved) {
     checks_s_ = checks_s;
-    are_checks_saved_ = found;
+    are_checks_saved_ = are_saved;
   }
   void note_machines(std::int64_t machines) { machines_ = machines; }
   /// A save and its checks have held the steps up for so long.

@@ -65,6 +65,7 @@ The star's steps are paced by the same timing. On 25 machines of two ranks at 4 
 
 We had expected that a higher speed would let small frames leave sooner, in more messages. It did not. But in the first run that machine resent 10, 29 and 40 segments, so we infer that wider windows overflow a hub's queue.
 **With a typical link's timing, lumps now start at a quarter of it.** That is about where the main job has run so far, by accident. The speed that an exchange has shown still raises it, by a fifth in each step that waits for the clock.
+Where the link sets the pace, on 25 machines of one rank at 1.2 MB/s with deep queues, the quarter and the whole both took 169 ms a step.
 
 ## What lost
 

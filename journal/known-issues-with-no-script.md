@@ -13,6 +13,8 @@ Each test failed before its fix.
 | A refused team ends the job with 70 or 75 | `mpirun` answers the refusal with SIGTERM, which the other team takes for a stop. The supervisor then took the first rank's code, or the failed stop. Under 75, a batch script would requeue for ever | 64 outweighs 75, and a failed stop that nobody asked for. It permits no wipe either | `test_a_refusal_outweighs_the_stop_that_it_brings_another_team` |
 | A stop waits for the correction near the sources | The audit asked for the known terms at once | It has them prepared bit by bit, and stops in between as it does between test steps | `Audit.AStopDoesNotWaitForTheKnownTerms` |
 
+A model that tested these found the first one's twin. A finished run's copy took no step, so its checkpoint still named the original's path, and after a wipe the same command was refused. Such a branch now counts as the folder's own if that has its mark and the inode that was noted with it. The test is `test_a_copy_that_took_no_step_resumes_from_its_archive`.
+
 ## Given a script
 
 | Script | Why it is not mended |

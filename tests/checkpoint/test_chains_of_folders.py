@@ -279,3 +279,22 @@ def test_a_stop_takes_an_originals_archive_only_for_a_branch_with_no_save(tmp_pa
     if not saves:
         shutil.rmtree(tmp_path / "stores")
         assert "of step 6" in start(program, tmp_path, "two", 5, "ends").stderr
+
+
+@pytest.mark.parametrize("word", ["copied", ""])
+def test_a_copy_that_took_no_step_resumes_from_its_archive(tmp_path: Path, word: str) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run(words[0], 10, compress="off", checkpoint_fingerprint="shot",
+                                       checkpoint_archive=words[1]) as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u))"""
+    start(program, tmp_path, "out", "first")
+    shutil.copytree(tmp_path / "out", tmp_path / "copy")
+    with declared(SBX_FOLDER="copied"):
+        start(program, tmp_path, "copy", "second")
+    shutil.rmtree(tmp_path / "stores")
+    shutil.copytree(tmp_path / "copy", tmp_path / "third")
+    with declared(SBX_FOLDER=word):
+        assert "SBX_FOLDER" in start(program, tmp_path, "third", "second", code=64).stderr
+        assert "of step 10" in start(program, tmp_path, "copy", "second").stderr
+    assert "of step 10" in start(program, tmp_path, "out", "first").stderr

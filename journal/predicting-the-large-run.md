@@ -40,3 +40,36 @@ Other commands would have given other figures. They are here so that none can be
 | All three | **696** | 511 | 659 |
 | 256 alone | 616 | 505 | 564 |
 | The two on 128 | 539 | 514 | 476 |
+
+## The result: a miss
+
+The large run's late step took **541 ms, so the prediction was 29% too high.** The target was 25%. Nothing was refitted afterwards.
+
+| | Predicted | Measured | Error |
+| --- | --- | --- | --- |
+| Late step, ms | 696 | 541 | **+29%** |
+| First checks, s | 255 | 200 | +28% |
+| Audit, s | 384 | 238 | +61% |
+| Verdict; finish, s | 12; 34 | 15; 24 | -18%; +40% |
+| Checkpoint, GB | 14.4 | 15.3 | -6% |
+| Whole run with no faults, s | 2,527 | 2,143, by the plan's reading of its events | +18% |
+
+With its 14 restarts the run took 3,789 s, and the plan leaves those out.
+
+**The trend was the error.** Scaled to this run, the trials on 128 machines gave 539 ms and the one on 256 gave 616. The plan took that rise for the cost of waiting for more machines, and continued it.
+But the 256 machines were a slow set. For the same cells, their middle half computed for 203 ms a step, and that of the 480 for 139. Two numbers of machines cannot tell a slow set from a trend.
+All five other figures that we wrote down for the mended plan were within 25%, and so was the same command before the mends, at +22%. That does not count: we had named one beforehand.
+
+A plan that read each trial's computing time could tell the two apart, but the events have only whole steps. It still could not know which machines the run will get.
+
+## The lab's 2 TB
+
+That is 6300^3 cells and 50,000 steps, on 4,096 machines with one core and 25 MB/s each. Uncompressed, two transposes of a field need 19.5 s a step, or 11 days.
+
+| Trials | Step, s | Days | With `--link 25` |
+| --- | --- | --- | --- |
+| The three rehearsals | 6.3 | 4.4 | 2.7 s; 2.3 days |
+| And the large run | **3.0** | **2.6** | 2.7 s; 2.2 days |
+| The large run alone | 2.8 | 2.2 | 2.7 s; 2.0 days |
+
+Each core then has 5.7 times the cells of the large run's, and there are 8.5 times the machines. No failure is counted, and nothing has tested so long a reach.

@@ -18,8 +18,9 @@ The reference is the same run on one rank with no compression, compared at every
 | 2; afd5143c | 96 x 96 x 48; 4 | 11 | 0.68 | 0.87 | 0.001 | 0.05; 0.012 | 2,307 |
 | 3; afd5143c | 72 x 60 x 32; 6 | 9 | 0.59 | 0.76 | 0.001 | 0.05; 0.014 | 1,283 |
 | 4; 146312a7 | 64 x 64 x 32; 4 | 14 | 0.55 | 0.75 | 0.001 | 0.04; 0.014 | 803 |
+| 5; 3740a03c | 64 x 64 x 32; 4 | 10 | 0.56 | 0.75 | 0.001 | 0.04; 0.015 | 1,238 |
 
-The energy and the traces are over their limits. Seed 4 also had all machines killed after the last step's save.
+The energy and the traces are over their limits. Seeds 4 and 5 also had all machines killed after the last step's save.
 
 **Each took one pass, ended as `balanced`, and lost no checkpoint.** They sent 22 to 42 times less than raw.
 
@@ -27,4 +28,4 @@ The energy and the traces are over their limits. Seed 4 also had all machines ki
 
 - The blocks' and the disks' histories were not checked. The campaign does that.
 - No machine was slowed. The lines had one to four blocks, so the hubs' work may never have been dealt by speed.
-- The audit passed at 0.88 to 0.93 of its limit in the three runs where I read it, while the traces were at 0.05 of theirs. I did not find out how much of that gap is its stopping as soon as it has passed.
+- The audit passed at 0.88 to 0.93 of its limit in the four runs where I read it, while the traces were at 0.05 of theirs. I did not find out how much of that gap is its stopping as soon as it has passed.

@@ -22,6 +22,9 @@ This is `bench.scaling box 2 2 2 --shots signed` for 700 steps, on four ranks at
 | The ledger's estimate | 9.84e-5 | 9.84e-5 |
 | The audit's share of its limit | 0.70 | 0.74 |
 
+The sum's limit is now tighter, so I looked for needless replays. Three runs of 3,000 steps on 96 x 64 x 64, two with a sponge, took 408, 521 and 350 test steps in all. An earlier commit of 0.7 took 419, 526 and 411, with shorter verdicts.
+Seed 5 of [the long runs](fifty-thousand-steps-with-faults.md) has the change too.
+
 By that profile the gain at full size is up to 28 s, and some of it also in a restart on other boxes. It has not been timed there.
 
 ## What is left of a first start

@@ -50,7 +50,7 @@ For that, one step must have been charged 60,000 times its allowance or more. No
 | The same machines: the same uneven boxes from the first start, and a warm resume from step 3 | No. Step 4 was charged 0.41 of its allowance |
 
 So it depends on the machines or on chance. That set was the worst that we have had: its slowest machine took 3.9 times the median.
-That step was the first in which the lottery of faint modes ran, and the lottery was the only new charge. It has since been [taken out](the-busiest-machine.md) for another fault. **That it was the cause is a guess.**
+That step was the first in which the lottery of faint modes ran, and the lottery was the only new charge. It has since been [taken out](the-busiest-machine.md) for another fault. **That it was the cause is a guess.** [Later](an-overdraft-goes-back.md) every other charge was ruled out.
 If it comes again, print `sum[charge]`, `sum[round_off]` and `sum[energy]` in `Accounts::book`, and each plan's part in `Allotment::take_charge`.
 
 ## 256 machines

@@ -171,3 +171,16 @@ Both are limits on cost. No limit on an error, and no fault test, has changed.
 
 `other_shapes` and `two_passes_kill_all` begin under `mpirun`, where each machine has its own `--out`, and end under `sbx run`, whose `--out` has another path. Since [folders are declared](declared-folders.md), that start is refused with 64 until it says `SBX_FOLDER=moved`. So these eleven scenarios failed at any seed, and nobody had run them since.
 Their last start now says so, as the manual asks. Their faults, limits, seeds and checks are the same.
+
+## A second reading of the last five
+
+A model that wrote none of these changes read their diffs, and every other changed line of the tests since 39c2c1c9. No fault scenario's limit, timing, workload or seed changed, and neither did the campaign's checker.
+
+| Change | Verdict |
+| --- | --- |
+| The record of a run on separate machines | As strict on earlier starts. **Weaker elsewhere:** the table of stages now has one machine, where it had three. So its three columns are equal, and no test tells them apart. Only a benchmark's table rests on that |
+| Node numbers under a block tolerance | As strict, and its floor is stricter |
+| The two tests of strides | Needed, since they would no longer reach a stride. The new light cell has no net input, so it tests that rule. Only `DamageIsSeenInASpongeOfOneCell` tests that the net input must be 0 |
+| `verdict_test` | Looser on cost, and needed. A twin may now take more than the 1,263 steps of the long coda that it replaces, though not more than that coda and its kick |
+| The campaign's move to a shared folder | As strict. Only the last start has the word, and the manual asks for it |
+| `test_a_mode_that_a_search_got_past_the_verdict`, not listed above | Stricter. Its two seeds draw the same sheets, and two were added |

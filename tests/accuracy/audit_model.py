@@ -94,7 +94,7 @@ def judge(case: str) -> None:
                                             + cube * (largest + 64 * highest))
         on_slow = 64 + 1024 * (1 + (128 / age)**4)
         bounds.setdefault("no early end", []).append(heard + cube * (largest + on_slow * highest))
-        if not 64 <= age <= STEPS / 4:
+        if not 64 <= age <= STEPS / 2:
             continue
         then = max(k for k in range(i) if 2 * ages[k] <= age)
         power = np.log((levels[i, 1:] / levels[then, 1:]).max(0)) / np.log(age / ages[then])

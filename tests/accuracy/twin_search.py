@@ -23,8 +23,8 @@ Array = NDArray[np.float64]
 comm = MPI.COMM_WORLD
 TOLERANCE = 1e-3
 # A standing wave has two random numbers in a draw, and the others one. In `shear` one mode feeds
-# another, whose energy then grows by a power of the time. `chain`, which must be asked for, has a
-# third between them.
+# another, whose energy then grows by a power of the time. `chain` has a third between them, and
+# `closed_chain` is that with no damping, four times the steps and a tenth of the budget. Those two must be asked for.
 FAMILIES = ("wave", "creep", "two_nodes", "shear")
 
 
@@ -45,6 +45,8 @@ class Sheet:
         self.steps = draw.randint(150, 300)
         self.noise_share = draw.choice([1, log_uniform(draw, 1e-4, 1e-2)])
         self.damping = draw.choice([0, 1, 1, 1]) * log_uniform(draw, 0.01, 3) / self.steps
+        if family == "closed_chain":
+            family, self.steps, self.damping, self.noise_share = "chain", 4 * self.steps, 0, 0.1
         x, y = np.ix_(np.arange(nx), np.arange(ny) - (ny - 1) / 2)
         self.field = np.exp(-((x - 5)**2 + y * y) / 6) + np.cos(2 * np.pi * x / nx)
 

@@ -26,7 +26,7 @@ The premise is that growth inside the signal's band also shows in one of these. 
 - **The low cutoff is `1 / sqrt(steps * age)`.** A mode of frequency `w` grows by the cube until it turns, and then linearly, at `1.5 / (w age)^2` times the young slope. Above that cutoff the square covers this a hundred times over. The trial's band, two cycles in the run, left a gap there.
 - **One high band for each receiver:** the highest that holds an eighth of its noise. The trial took the best of 25, which costs 25 times the filtering, and is biased low.
 - **Each rank filters its own traces,** segment by segment, and only once the first two terms would pass. After a restart on other boxes, the old owners send theirs.
-- **A checkpoint holds the first samples of the noise** (format 2), up to a quarter of the run. A resumed audit ends as early as an unbroken one.
+- **A checkpoint holds the first samples of the noise** (format 2), up to half of the run. A resumed audit ends as early as an unbroken one.
 
 ## My wrong guess
 
@@ -69,6 +69,28 @@ So the early end added no miss. No case needed the loud place. **The last row is
 `tests/accuracy/long_run_search.py` takes the real library through 1,500 to 8,000 steps, with a receiver that hides its worst node behind an ordinary one. Of 265 runs, 111 had a first pass over the limit, and none ended so. 144 of them ran before the low band skipped the first quarter.
 That is too few to show a rate of one in a thousand. [The short search](one-mode-in-the-audit.md) had no miss in 927 more runs with the early end.
 
+## Why some audits are long
+
+Two runs of 50,000 steps had audits of 30,000 steps and more. I found the log of one: a slab of 96 x 8 x 256 nodes, with a source of 20 Hz and three receivers. I printed each term of its bound at each reading.
+**The receiver's own level, grown by the square, decides.** The two bands took under a fifth of the limit. So the audit ends at `2.6 (error / limit)^2` of the run for many receivers, and at up to 30 times that square for one.
+
+| Run of 50,000 steps | Restarts' share of the error | The audit's steps |
+| --- | --- | --- |
+| 64 x 64 x 16 nodes, no restart | 0 | 390 |
+| 64 x 64 x 32, with 1 restart; 6; 11 (`tests.faults.long_run`) | 2%; 16%; 18% | 950; 2,316; 2,895 |
+| That slab, with 1 | 1% | 11,038, the last reading before a quarter of the run |
+
+The rule was tried only up to a quarter of the run. A run that just missed that fell back on the cube, which in the slab would have passed at about 27,000, and a run nearer its limit then draws up to three times. That cliff is my explanation of the 30,000; I did not see that run's figures.
+The rule now holds until half of the run. The model's shares in the table above are the same with that, in every case.
+
+What remains is the price of the margins, and is the known issue `audit_as_long_as_the_run`.
+
+| Not built | Why not |
+| --- | --- |
+| Spend less | A quarter of the budget costs a long run about a quarter more bytes |
+| Grow a restart's error by one power less, as the physics allows | A receiver's level does not say which part is the restart's |
+| Feed that error in by steps, at four times its size, so that it grows as the noise does | Sound, and it would save about 3% of the steps after many restarts. But each helping is two round trips of the whole state through the codec |
+
 ## The cube was no bound
 
 A tester's receiver heard a closed box through three weakly coupled resonators. Each link adds 2 to the power of the age, so the audit ended at its first readings, with the trace up to 17 times over its limit. Before this work it was 36 times.
@@ -100,6 +122,28 @@ The short search had no miss in 118 more runs with this, of which 70 were over i
 An array with no energy that the steps fill gets at least what it got before, unless its unit had made that far too much.
 
 The checks' listener also kicked the mean and the shortest wave, for 12 to 24 steps of each first start. Only a run that had moved to other boxes used that, beside the run of the noise, which shows both modes on any boxes. It is deleted.
+
+### Both cuts, put to the test
+
+Neither had met a search, so `tests/accuracy/rounding_search.py` aims float32 sheets at them, by 0.6 and by this version.
+
+| Family | Missed by 0.6, of those over | With the cuts | Now |
+| --- | --- | --- | --- |
+| An output that sums the steps | 2 of 59 | 1 of 18 | 0 of 43 |
+| A memory that carries force | 6 of 80 | **4 of 28** | 0 of 55 |
+| A free body, and a restart on other boxes | 3 of 56 | 1 of 19 | 0 of 38 |
+| The limit of stability, and such a restart | 0 of 28 | 0 of 9 | 0 of 23 |
+
+**"Nothing that a run could have is left out" was wrong.** Every miss in the first two rows had a constant of over 2,000 in its array. A memory rounds by its *real* size, and the run of the noise has none of that. 0.6's white round-off caught some by the accident of a unit.
+The audit now also rounds such arrays by the values of the last real state, which it reads back in every eighth step. A C-PML's memory is small where it is small in the run, so that adds no lasting force. The elastic example's audit took about 130 steps more.
+
+The deleted kicks made no difference: on the same 58 seeds both versions missed the same one. That miss has another cause. The body lay in a block that crossed machines before the restart, and in a rank's own block after it, so the audit gave it no noise at all.
+
+| Option | Why not, or why |
+| --- | --- |
+| White noise in the state, after any move | It kicks the field's mean, which no exchange does. Sound runs would fail for that drift |
+| Let each start's listener note a drift | It sees one Gaussian number, and only of a small body |
+| **After a move, test noise goes into the local blocks too** | It is the noise that any boxes could have had. It covers plain plans, but not the star, whose noise enters at its cuts |
 
 ## Not built: one run of noise for the twin and the audit
 

@@ -102,6 +102,19 @@ The result's rms is 2.7 of those units there, and both routes round it by about 
 So the promise was ill put, and **I changed its words,** not the code. Its unit is now the larger of the result's rms and the input's rms times the rms gain. An FFT has 2.9 x 2^-24 of that on white noise.
 Eleven operators had at most 4.5 on white, short and checkered fields, and a test holds them to twice the FFT's.
 
+### Against the same input
+
+The first wording, twice the uncompressed error on the same input, was measured again on 2 x 2 blocks of 48. These are the worst ratios.
+
+| Operators | Long waves | White | Short waves | A checkerboard with 0.1% of white |
+| --- | --- | --- | --- | --- |
+| Seven of `Fft` | 1.35 | 1.30 | 1.73 | 1.67 |
+| `Derivatives` by edges | 1.77 | 1.51 | 1.64 | 1.76 |
+| `Derivatives` by transposes | **2.14** | **2.66** | **3.02** | **2.73** |
+
+So it holds for the first two rows, and a test now keeps it. In the last, the star transforms along three axes where the transposes take one at a time, and has 2.04 times their error with no noise at all. Only whole lines would mend that, and they shrink by nothing at this level.
+Nor can it hold on every input. Where an FFT is exact, twice its error is 0, and only the same sums in the same order give that. The manual states both.
+
 ## An ignition
 
 The watch read the energy every 32 steps, and took a fourfold rise for damage. A mixture that ignites does that in ten steps.

@@ -68,6 +68,9 @@ Round-off falls behind the square of the age, so a sound solver passes once the 
 | --- | --- | --- | --- | --- |
 | `shear` | 256 to 4,096 | 4,000 | 88 | 0 |
 | `chain` | The same | 3,000 | 250 | 0 |
+| `shear` | 36 times as many | 531 | 15 | 0 |
+| `chain` | The same | 417 | 28 | 0 |
+| `closed_chain`: no damping, 600 to 1,200 steps, a tenth of the budget | The same | 94 | 13 | **1, at 1.07** |
 
 Seeds 39, 287, 5215 and the balance's two now end exact.
 
@@ -79,7 +82,18 @@ Seeds 39, 287, 5215 and the balance's two now end exact.
 | Attenuation; Runge-Kutta | 1,431; 1,431 | 2,436; 3,446 |
 | A CPML that has faded | 1,021 | 1,021 |
 
-A later shot pays none of that for its twin. No run's bytes have changed.
+A later shot pays none of that for its twin. No run's bytes have changed. The verdict of `examples/elastic` takes 1,839 steps, against 1,546 with one twin, and 2,757 with a whole second one. It now has 2.5 test steps for each real one, where it had 2.2.
+
+### What is left: a chain that balances
+
+I aimed the last family at the gap that I saw on paper. Three modes in a row gain as the fourth power of the age. Their bend in a probe's first steps is `sqrt(20 M / nodes)`, where a pair's is `M`, so a large grid hides it.
+The real state then gains 5 times the excess over the run, where its limit allows 8 times the room. So such a run can pass until about 1.25 tolerances, and beyond by luck. It is the known issue `chain_of_modes_balances`.
+
+| Option | Why not |
+| --- | --- |
+| Extend the bend by the fourth power | In float32 that takes 11% of 50,000 steps on 65,000 nodes, and 2% on a billion |
+| Hold the bend to the chain's smaller size | The draws then need about 3% of the steps on any grid. But a smooth bias of 1e-13 would send the main job to a twin, and I could not measure that at its size |
+| Allow the real state twice the room, not 8 times | It catches nine in ten, and a long balance takes 16 times the steps |
 
 ## A wave at its turn
 

@@ -24,7 +24,8 @@ comm = MPI.COMM_WORLD
 TOLERANCE = 1e-3
 # A standing wave has two random numbers in a draw, and the others one. In `shear` one mode feeds
 # another, whose energy then grows by a power of the time. `chain` has a third between them, and
-# `closed_chain` is that with no damping, four times the steps and a tenth of the budget. Those two must be asked for.
+# `closed_chain` is that with no damping, four times the steps and a tenth of the budget. Those two
+# must be asked for.
 FAMILIES = ("wave", "creep", "two_nodes", "shear")
 
 

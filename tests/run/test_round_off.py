@@ -43,7 +43,9 @@ def test_the_shortest_waves_stay_within_twice_what_an_fft_has_on_noise() -> None
     found = {kind: json.loads(mpirun([*command, kind], (1, 1)).stdout)
              for kind in ("white", "checkered", "short")}
     for kind, operators in found.items():
-        for name, (_, _, lossy, _) in operators.items():
+        for name, (raw, _, lossy, _) in operators.items():
+            is_by_transposes = name in ("second derivatives", "gradient")
+            assert lossy < (3.5 if is_by_transposes else 2) * raw, (kind, name)
             assert lossy < 2 * found["white"]["laplacian"][0], (kind, name)
 
 

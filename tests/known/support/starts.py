@@ -1,7 +1,8 @@
 """Starts a small counting client, or sbx-wave, several times on the same stores.
 """
 from nodes import *
-from launch import WAVE
+import json
+from launch import PREFIX, WAVE
 
 control = "control" in sys.argv
 MPIRUN = "mpirun -q --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1"
@@ -84,3 +85,13 @@ def exported(folder, item="u"):
 def unpack(name):
     """Puts the folders of an archive beside this file into `work`."""
     sh("tar", "-xf", Path(__file__).with_name(name)).check_returncode()
+
+
+def searched(search, *words):
+    """Gives the line that a search of tests/accuracy prints for one seed."""
+    paths = [*PREFIX.glob("lib/python3*/*-packages"), Path(__file__).parents[3]]
+    rank = "env", "PYTHONPATH=" + ":".join(map(str, paths)), "OMP_NUM_THREADS=1"
+    program = sys.executable, "-m", f"tests.accuracy.{search}", *words
+    done = sh(*MPIRUN.split(), "-n", 1, *rank, "SBX_MACHINE=a", *program,
+              ":", "-n", 1, *rank, "SBX_MACHINE=b", *program)
+    return next(json.loads(line) for line in done.stdout.splitlines() if line.startswith("{"))

@@ -67,6 +67,11 @@ We had expected that a higher speed would let small frames leave sooner, in more
 **With a typical link's timing, lumps now start at a quarter of it.** That is about where the main job has run so far, by accident. The speed that an exchange has shown still raises it, by a fifth in each step that waits for the clock.
 Where the link sets the pace, on 25 machines of one rank at 1.2 MB/s with deep queues, the quarter and the whole both took 169 ms a step.
 
+## On 480 separate machines
+
+With 4,096 ranks the link read 23.3 MB/s a machine, where it had read 4.0 on the same machines. Raw steps took 13.6 to 16.1 s, which is **2.1 to 2.4 times what their bytes need, against a target of 2.**
+The build of before took no raw step on this set, so the gain is not measured. An older one had taken 13 to 25 s on other machines. 128 machines were not tried again.
+
 ## What lost
 
 | Idea | Why |

@@ -4,13 +4,11 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
-#include <map>
 #include <optional>
-#include <tuple>
-#include <utility>
+#include <span>
 
 #include "codec/coder.hpp"
+#include "exchange/coding/by_numbers.hpp"
 
 namespace sbx::exchange {
 
@@ -29,14 +27,14 @@ class HistoryShares {
     double share = 1;
     std::optional<int> price;  ///< The last since `revise`.
   };
-  using Ranks = std::pair<int, int>;
-  using Key = std::tuple<std::size_t, std::size_t, int, std::int64_t>;
+  /// By the lesser and the greater of its ranks, its plan, its use, its sender and its number.
+  using Chunks = ByNumbers<6, Chunk>;
 
-  static Key key_of(std::size_t plan, const codec::Site& site) {
-    return {plan, site.use, site.sender, site.chunk};
-  }
+  static Chunks::key_type key_of(std::size_t plan, const codec::Site& site);
+  /// Those between one pair of ranks, which both ends must give in the same order.
+  static void share_out(std::span<Chunks::value_type* const> chunks);
 
-  std::map<Ranks, std::map<Key, Chunk>> pairs_;
+  Chunks chunks_;
 };
 
 }  // namespace sbx::exchange

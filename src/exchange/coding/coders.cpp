@@ -1,9 +1,9 @@
 #include "exchange/coding/coders.hpp"
 
+#include <map>
 #include <utility>
 
 #include "comm/threads.hpp"
-#include "exchange/coding/by_numbers.hpp"
 
 namespace sbx::exchange {
 namespace {
@@ -57,9 +57,9 @@ class TypedCoders final : public Coders {
 
   void keep_only(const std::set<std::size_t>& sent,
                  const std::set<std::size_t>& received) override {
-    std::erase_if(encoders_, [&](const auto& entry) { return !sent.contains(entry.first[1]); });
+    std::erase_if(encoders_, [&](const auto& entry) { return !sent.contains(entry.first.second); });
     std::erase_if(decoders_,
-                  [&](const auto& entry) { return !received.contains(entry.first[1]); });
+                  [&](const auto& entry) { return !received.contains(entry.first.second); });
   }
 
   void forget() override {
@@ -69,7 +69,7 @@ class TypedCoders final : public Coders {
 
  private:
   template <class Coder>
-  using ByUseAndSlot = ByNumbers<2, std::unique_ptr<Coder>>;
+  using ByUseAndSlot = std::map<std::pair<std::size_t, std::size_t>, std::unique_ptr<Coder>>;
 
   std::shared_ptr<codec::Codec<T>> codec_;
   ByUseAndSlot<codec::Encoder<T>> encoders_;

@@ -4,11 +4,13 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <map>
 #include <optional>
-#include <span>
+#include <tuple>
+#include <utility>
 
 #include "codec/coder.hpp"
-#include "exchange/coding/by_numbers.hpp"
 
 namespace sbx::exchange {
 
@@ -27,14 +29,14 @@ class HistoryShares {
     double share = 1;
     std::optional<int> price;  ///< The last since `revise`.
   };
-  /// By the lesser and the greater of its ranks, its plan, its use, its sender and its number.
-  using Chunks = ByNumbers<6, Chunk>;
+  using Ranks = std::pair<int, int>;
+  using Key = std::tuple<std::size_t, std::size_t, int, std::int64_t>;
 
-  static Chunks::key_type key_of(std::size_t plan, const codec::Site& site);
-  /// Those between one pair of ranks, which both ends must give in the same order.
-  static void share_out(std::span<Chunks::value_type* const> chunks);
+  static Key key_of(std::size_t plan, const codec::Site& site) {
+    return {plan, site.use, site.sender, site.chunk};
+  }
 
-  Chunks chunks_;
+  std::map<Ranks, std::map<Key, Chunk>> pairs_;
 };
 
 }  // namespace sbx::exchange

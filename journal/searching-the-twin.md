@@ -70,9 +70,10 @@ Round-off falls behind the square of the age, so a sound solver passes once the 
 | `chain` | The same | 3,000 | 250 | 0 |
 | `shear` | 36 times as many | 531 | 15 | 0 |
 | `chain` | The same | 417 | 28 | 0 |
-| `closed_chain`: no damping, 600 to 1,200 steps, a tenth of the budget | The same | 94 | 13 | **1, at 1.07** |
+| The first four kinds, once more | 256 to 4,096 | 1,189 | 231 | 0 |
+| `closed_chain`: no damping, 600 to 1,200 steps, a tenth of the budget | 36 times as many | 94 | 13 | **1, at 1.07** |
 
-Seeds 39, 287, 5215 and the balance's two now end exact.
+Seeds 39, 287, 5215 and the balance's two now end exact. `stability_search_test` passed 250 fresh seeds, so none of its stable solvers took a needless second pass.
 
 | Run | The verdict's steps before | Now |
 | --- | --- | --- |

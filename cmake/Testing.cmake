@@ -34,10 +34,10 @@ set(SBX_MPI_ENVIRONMENT
 # Open MPI leaks, from modules that it has unloaded by the time that they could be named.
 list(APPEND SBX_MPI_ENVIRONMENT ASAN_OPTIONS=detect_leaks=0)
 
-# This only ends a test that hangs. Under a sanitizer, some take ten minutes on a busy host.
+# This only ends a test that hangs. Under the thread sanitizer, the longest take over 20 minutes.
 set(SBX_MPI_TIMEOUT_S 600)
 if(SBX_SANITIZE)
-  set(SBX_MPI_TIMEOUT_S 1200)
+  set(SBX_MPI_TIMEOUT_S 3600)
 endif()
 
 add_library(sbx_mpi_test_main STATIC ${PROJECT_SOURCE_DIR}/tests/support/mpi_main.cpp)

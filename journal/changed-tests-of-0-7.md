@@ -184,3 +184,7 @@ A model that wrote none of these changes read their diffs, and every other chang
 | `verdict_test` | Looser on cost, and needed. A twin may now take more than the 1,263 steps of the long coda that it replaces, though not more than that coda and its kick |
 | The campaign's move to a shared folder | As strict. Only the last start has the word, and the manual asks for it |
 | `test_a_mode_that_a_search_got_past_the_verdict`, not listed above | Stricter. Its two seeds draw the same sheets, and two were added |
+
+## Time under a sanitizer
+
+The limit that ends a hung MPI test is 3,600 s under a sanitizer, where it was 1,200 s, since [three sound tests overran it](release-checks-of-0-7.md#three-tests-overran). The ordinary build's limit is the same.

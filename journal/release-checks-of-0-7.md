@@ -2,9 +2,22 @@
 
 A model ran the checks of `scripts/release-check` on 14 cores for 100 minutes, while the release's last mends were landing. **That was too little for all of them,** and each ran on the commit that was newest when its build began. The fault campaign is not in this table.
 
-TABLE
+| Check | Commit | Result | Time, with its build |
+| --- | --- | --- | --- |
+| `threads` | 39c2c1c9, and the mend below | **No one run has passed whole.** 111 of 115 tests passed, and the other four's cases in later runs. No report is left | 4,596 s on 12 cores, and 1,000 s |
+| `sanitizers` | 4461d8fd | **Not finished.** 75 of 115 tests passed. It found one overflow, which is mended | 3,072 s at the lowest priority, and 2,400 s |
+| `mpich` | 74b6a636 | 73 of 74 passed. The other was the test's fault, and passes now | 2,436 s |
+| | 28bd3020 | **In part.** The library built, and the 9 tests that we ran passed: `comm`, `exchange`, `update`, `run`, `checkpointer`, `c_api` and `blocks` | 2,004 s |
+| `packages` | 28bd3020 | The CMake install and the Debian package passed, each through a killed node. The wheel has not finished | 1,950 s, and 400 s |
+| `known` | 8f0a098d | Passed, with only the product built. 19 scripts failed as stated, and one of a race did not | 342 s on 2 cores |
+| `conda` | 2a78bf92 | **Not finished** | |
+| `fuzzers` | 298811e6 | **In part.** 5 of 16 ran, and passed | |
+| `slurm` | 8f0a098d | Passed | 106 s |
+| `aarch64` | | **Not run** | |
+| `scale` | 8f0a098d | Passed | 953 s, on a shared core |
+| `scripts/demo` | 28bd3020 | Passed on 2 cores | |
 
-The thread sanitizer took 33,000 core-seconds, and the other sanitizers' build alone over 7,000. So the whole needs about two hours of 14 cores more than we had planned for it.
+The thread sanitizer took 33,000 of the 84,000 core-seconds, and the other sanitizers' build alone over 6,000. In the last half hour we ran too many checks at once, so the times are long.
 An earlier try had 3 or 4 cores of a host with a load of 50 to 120. It finished only `mpich`, and eight tests overran their time limit under the thread sanitizer. All eight have now passed, so none had hung.
 
 ## The thread sanitizer
@@ -28,8 +41,13 @@ The long run began with the old call, and was linked anew after its first 55 tes
 
 ### Three tests overran
 
-`flips_test_2`, `tiers_test_2` and `stability_search_test_2` take about 50 s each. Under the sanitizer, and beside a compiler, each was within two cases of its end when the limit of 1,200 s came. `pricing_test_3` passed after 1,155 s.
+`flips_test_2`, `tiers_test_2` and `stability_search_test_2` take about 50 s each. Under the sanitizer, and beside a compiler, each had two cases or seeds left when the limit of 1,200 s came. Those then passed by themselves. `pricing_test_3` passed after 1,155 s.
 A profile of `derivatives_test_10` had three quarters of its time in the sanitizer's checks of reads and writes. The limit is only there to end a hang, so it is now an hour under a sanitizer.
+
+## An overflow
+
+`StateSum` took the exponent of a chunk's largest value after `std::clamp`, which lets NaN through. The exponent of NaN is the least `int`, and a subtraction from it overflowed. The result was not used, since such a chunk is kept exactly.
+`flips_test_2` met it with a flipped bit. `Sums.KeepWhatIsNotFiniteOrFarTooLarge` fails with it under the sanitizer, and passes with the mend.
 
 ## MPICH
 
@@ -38,7 +56,8 @@ With `UCX_MEM_EVENTS=no` the same binary passes, so that one test now sets it. N
 
 ## On two cores
 
-TWO
+At cd97eb0f we ran 131 of the 346 entries of CTest on two cores, and all passed, in 4,073 s. They were chosen among those that had changed since 0.6, for many ranks, deadlines or speeds: the fault tests, the launcher's, the exchanges' and the FFT's, most of the C++ tests of a run, and the longer ones of stores, bindings and accuracy.
+The other 215 did not run on two cores, nor did any test that was added after that commit.
 
 ## Sharing cores between checks
 

@@ -188,3 +188,8 @@ A model that wrote none of these changes read their diffs, and every other chang
 ## Time under a sanitizer
 
 The limit that ends a hung MPI test is 3,600 s under a sanitizer, where it was 1,200 s, since [three sound tests overran it](release-checks-of-0-7.md#three-tests-overran). The ordinary build's limit is the same.
+
+## A node's port, after the node
+
+`test_nothing_outlives_a_node[group]` failed once under load: the port still took a connection. The test killed the node and its ranks together, and waited only for the ranks, so the node may still have been dying. That is an inference.
+It now waits for the node's own exit too. The assertion is the same: nothing else may hold the port.

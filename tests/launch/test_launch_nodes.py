@@ -153,6 +153,7 @@ def test_nothing_outlives_a_node(make: Make, victim: str) -> None:
     if victim == "group":
         nodes.signal(0, signal.SIGKILL)
     nodes.running[0].kill()
+    nodes.running[0].wait()
     wait_for(lambda: not any(map(is_alive, pids)) and not scratch.exists())
     with pytest.raises(ConnectionRefusedError):
         socket.create_connection(nodes.addresses[0])

@@ -8,7 +8,7 @@
 
 No smaller cluster has the job's own count of ranks and machines. We asked for 1,000 machines again. **They were refused, and 500 was the most.**
 So 480 had the ranks, 8 or 9 on each one-core machine, and 20 were spares. Each had 25 MB/s and 10.75 million cells.
-The commit is 7faf0442: the one that passed [the rehearsals](rehearsals-of-0-7.md), with a few later fixes and figures added to one message. We ran it before the day's speed work, so that there would be time to mend what it found.
+The commit is 7faf0442: the one that passed [the rehearsals](rehearsals-of-0-7.md), with one later fix to archives, and figures added to one message. We ran it before the day's speed work, so that there would be time to mend what it found.
 
 ## The answer
 
@@ -39,7 +39,7 @@ From the second on, they came about every 210 s. A planned fault takes effect up
 | 3,120 | The bug | 63 | 1,723 |
 | 3,196 | One destroyed, just after that restart | 70 | 1,726 |
 
-So eleven machines were destroyed. No machine's processor was slowed on purpose, but the hosts stole up to a third of some.
+So eleven machines were destroyed. No machine's processor was slowed on purpose, but the hosts stole a third of the busiest one's time.
 
 ## Where the time went
 
@@ -75,8 +75,8 @@ Six raw steps on the same machines took 19.8 s and then 13.6 to 16.1, unchecked,
 | Figure | Measured | Target | What sets it |
 | --- | --- | --- | --- |
 | The late step | 7.0 times raw's bytes | 8 | The busiest machines do little more work than the middle ones, but lose 136 to 215 ms a step to their hosts. A middle machine's own 271 ms would give 14 times. Dealing hubs can move only a third of a machine's work |
-| To the first step | About 260 s | 150 | 204 test steps, of which four send whole blocks. Each waits for the busiest machine |
-| A restart | 51 to 79 s | 20 | 7 s to notice; 17 in about 200 collectives of set-up; [10 to restore](the-restore-at-full-size.md); 14 of checks, half of it listing the sources. The busiest machine is busy for 46 s of 63, so it is cores more than round trips |
+| To the first step | About 260 s | 150 | About 200 test steps, of which four send whole blocks. Each waits for the busiest machine |
+| A restart | 51 to 83 s | 20 | 7 s to notice; 17 in about 200 collectives of set-up; [10 to restore](the-restore-at-full-size.md); 14 of checks, half of it listing the sources. The busiest machine is busy for 46 s of 63, so it is cores more than round trips |
 | Time in steps that count | 37% | 80% | A loss costs about 110 s in all: the restart, 25 s of steps again, and the slow steps, the looks and the save that follow it |
 | Whole blocks | 2.1 to 2.4 times their bytes | 2 | [The busiest machine's core](the-typical-link.md) |
 | The p99 step | 14 medians | 2 | With a save every 50 s, 7% of the steps have a save or a look, and their test steps hold all ranks |
@@ -94,3 +94,19 @@ A restart asks for every step's amplitudes, to know that the problem is the same
 | **Pass over zeros at memory's speed, and let `sbx-wave` skip wavelets that have ended** | The same bits and the same detection. It gains only after the sources have fallen silent, which is 59% of these steps and 98% of 50,000 |
 
 Its gain by itself was not timed: our try on one host put all 16,384 sources on one rank, whose correction near the sources hid everything else.
+
+## The same machines, after the day's changes
+
+A new question came up while we held them: does [the link's new timing](the-typical-link.md) slow the lossy steps, as it had on the rig, and what do the shorter starts gain?
+So 6f076994 ran 400 steps of the same job, with nine spares and one machine destroyed. It kept no history. Its traces were at 0.049 of their limit, the worst one at 0.069, and its energy under 0.001.
+
+| | 7faf0442 | 6f076994 |
+| --- | --- | --- |
+| The link's timing, MB/s a machine | 4.0 | 23.3, in the raw run before it |
+| Launch and set-up; first checks, s | 53; 200 | 30; 190 |
+| From the destroyed machine to the end of the next checks, s | 74 for the first; 63 typical | 58 |
+| Median of steps 0 to 50; 250 to 300; 350 to 400, ms | 1,224; 529; 469 | 1,194; 528; 537 |
+| A middle machine's computing; kernel and sending, ms a step | 139; 101 | 145; 100 |
+
+The steps are level, within what the hosts change. The set-up is 23 s shorter, of which the link's timing had taken 12; the first run also had cold caches. The checks gained 10 s where we had counted on 28. These are single runs of several changes together.
+**No later commit has run on separate machines.** The cluster cost 799 core-hours in all, about 590 of them by the large run's end.

@@ -5,17 +5,17 @@ A model ran the checks of `scripts/release-check` on 14 cores for 100 minutes, w
 | Check | Commit | Result | Time, with its build |
 | --- | --- | --- | --- |
 | `threads` | 39c2c1c9, and the mend below | **No one run has passed whole.** 111 of 115 tests passed, and the other four's cases in later runs. No report is left | 4,596 s on 12 cores, and 1,000 s |
-| `sanitizers` | 4461d8fd | **Not finished.** 75 of 115 tests passed. It found one overflow, which is mended | 3,072 s at the lowest priority, and 2,400 s |
+| `sanitizers` | 4461d8fd | **Not finished.** 97 of 115 tests passed, and 17 did not finish or start. `flips_test_2` failed, and was not run again. It had found one overflow, which is mended | 3,072 s at the lowest priority, and 2,400 s |
 | `mpich` | 74b6a636 | 73 of 74 passed. The other was the test's fault, and passes now | 2,436 s |
 | | 28bd3020 | **In part.** The library built, and the 9 tests that we ran passed: `comm`, `exchange`, `update`, `run`, `checkpointer`, `c_api` and `blocks` | 2,004 s |
-| `packages` | 28bd3020 | The CMake install and the Debian package passed, each through a killed node. The wheel has not finished | 1,950 s, and 400 s |
+| `packages` | 28bd3020 | Passed, on its second try: our new step had asked one machine for two copies. The CMake install and the Debian package each ran the main job through a killed node, with traces within 9.1e-7 of the exact run | 1,950 s, and 646 s |
 | `known` | 8f0a098d | Passed, with only the product built. 19 scripts failed as stated, and one of a race did not | 342 s on 2 cores |
-| `conda` | 2a78bf92 | **Not finished** | |
-| `fuzzers` | 298811e6 | **In part.** 5 of 16 ran, and passed | |
+| `conda` | 2a78bf92 | **In part.** The product built with no warning at `-O0`, and the installed main job ran under Open MPI 5.0.5. No test was built | 985 s |
+| `fuzzers` | 298811e6 | **In part.** 10 of 16 passed, in 10 s each. Those of the nodes' messages and votes, and the four of the input files, were not built | 3,121 s |
 | `slurm` | 8f0a098d | Passed | 106 s |
 | `aarch64` | | **Not run** | |
 | `scale` | 8f0a098d | Passed | 953 s, on a shared core |
-| `scripts/demo` | 28bd3020 | Passed on 2 cores | |
+| `scripts/demo` | 28bd3020 | Passed on 2 shared cores, from a fresh clone: 2.21 times as fast with the lost node, and an error of 1.4e-4 | 1,012 s |
 
 The thread sanitizer took 33,000 of the 84,000 core-seconds, and the other sanitizers' build alone over 6,000. In the last half hour we ran too many checks at once, so the times are long.
 An earlier try had 3 or 4 cores of a host with a load of 50 to 120. It finished only `mpich`, and eight tests overran their time limit under the thread sanitizer. All eight have now passed, so none had hung.
@@ -62,3 +62,7 @@ The other 215 did not run on two cores, nor did any test that was added after th
 ## Sharing cores between checks
 
 Builds ran at the lowest priority beside the tests, to fill the cores that those left idle. At first they took a quarter of the tests' time all the same: Linux shares a core equally between sessions, whatever their processes' priority. With the session's own `/proc/PID/autogroup` at 19, they took a tenth.
+
+## The stores of 0.7
+
+`tests/release/stopped/0.7.tar.xz` was written by 13f90404. It has manifests 1 and 7, roster 5 and votes 8. Manifests 8 and 9 and roster 6 are only written in cases that its two jobs do not meet.

@@ -19,6 +19,7 @@ A model ran the checks of `scripts/release-check` on 14 cores for 100 minutes, w
 
 The thread sanitizer took 33,000 of the 84,000 core-seconds, and the other sanitizers' build alone over 6,000. In the last half hour we ran too many checks at once, so the times are long.
 An earlier try had 3 or 4 cores of a host with a load of 50 to 120. It finished only `mpich`, and eight tests overran their time limit under the thread sanitizer. All eight have now passed, so none had hung.
+Under the address sanitizer these have not passed: `checkpointer_test_4`, `comm_test_4`, `delays_test_4`, `derivatives_test_4`, `checks_test_3/4`, `identity_test_3`, `pricing_test_3`, `search_test_3`, `verdict_test_3`, `request_test_3`, `local_signature_test_3`, `moved_restart_test_3`, `resume_search_test_3`, `audit_test_3`, `flips_test_2`, `trace_units_test_2`, `stability_search_test_2`, `tiers_test_2`.
 
 ## The thread sanitizer
 

@@ -193,3 +193,14 @@ The limit that ends a hung MPI test is 3,600 s under a sanitizer, where it was 1
 
 `test_nothing_outlives_a_node[group]` failed once under load: the port still took a connection. The test killed the node and its ranks together, and waited only for the ranks, so the node may still have been dying. That is an inference.
 It now waits for the node's own exit too. The assertion is the same: nothing else may hold the port.
+
+## A second reading of those
+
+The same second reader read these too.
+
+| Change | Verdict |
+| --- | --- |
+| `test_nothing_outlives_a_node` waits for the node | As strict. Any other process that kept the port would still fail it, and the ranks have the same time to die, counted from the node's end |
+| `Blocks.PassTheirHubsWorkOnIfTheyAreSlowButNotInTestSteps` | Stricter. It only gains assertions |
+| The three limits of `verdict_test` | Two go from 5 steps to 15, and one from 1,263 to 1,600. All are on cost, and each tier is still asserted. The line at 15 still tells a balance from a kick, which takes 800 |
+| The hour under a sanitizer | No assertion changes, and it only ends a hung test |

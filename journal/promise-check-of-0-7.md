@@ -3,6 +3,7 @@
 A model that wrote none of the product followed the manual as a newcomer, listed what the requirements and the manual promise, and held a record of clients against that list while their machines failed.
 **No answer was wrong, and nothing saved was lost within the promise.** It found five lesser faults, of which one is mended.
 The host's 32 cores had a load of 60 to 190, so the grids were small and no time was judged. [promise-check.md](promise-check.md) has the earlier releases.
+[The last check](#the-check-on-the-released-product) was made on the released product, and found no wrong answer or loss either.
 
 ## The record
 
@@ -58,8 +59,8 @@ Twenty machines give the tree a second level. With one killed, their traces were
 | After a saved scratch run in a new folder, a launcher's restart was refused and named `SBX_UPSTREAM`. 0.6 went on | Mended by "Let a restart go on after a scratch run with a new name". The script passes in the last pass |
 | With no test steps, a preloaded table of reals gets a field's noise in a step that leaves out an earlier call of its shape. The block's bound holds | [Mended](bugs/repeated-tables.md) |
 | A copy whose start is refused leaves a branch that no job archives, so the original ends with 70. 74b6a636 does the same | Open: `refused_copy_fails_the_original` |
-| In a chain of new folders, a node died in the last stage's second pass. The restart was stopped in an earlier stage, and gave 70, since that last stage was not archived | Open, with no script. Seen once |
-| A copy with its own archive had a rank die before its first run, retook its second stage, and was stopped. The same command, still with `copied`, was refused for want of its own archive | Open, with no script in the repository. Its seed repeats on two builds, but two stages with no fault do not show it |
+| In a chain of new folders, a node died in the last stage's second pass. The restart was stopped in an earlier stage, and gave 70, since that last stage was not archived | [Mended](known-issues-with-no-script.md#mended) |
+| A copy with its own archive had a rank die before its first run, retook its second stage, and was stopped. The same command, still with `copied`, was refused for want of its own archive | [Mended](known-issues-with-no-script.md#mended) |
 
 Four more alarms were not the product's faults:
 
@@ -82,3 +83,65 @@ Exports opened in xarray, segyio and both of ParaView's readers, and those compa
 ## Not tried
 
 More than 20 machines, anchors, `--join`, MPICH, Slurm, C and Fortran clients, stores older than 0.6, `round_off` under faults, and the accuracy of `sbx plan`.
+
+## The check on the released product
+
+Another model, which also wrote none of the product, repeated the check at 15342fac, after the last fix. **No answer was wrong, and nothing saved was lost within the promise.**
+It read the requirements and the shortened manual against the list above, and used the same recorder with seeds 50100 to 50999. Nine loads shared ten cores, so no time was judged.
+That came to 110 scenarios, 99 of them under `sbx node`, with 1,015 faults, 6,336 saves, 374 restores and 527,331 exchanges. In one load, six machines kept an anchor, by `SBX_LARGE_FROM=4`.
+A few commits earlier, the checker caught all 19 doctored records again.
+
+| Promise | Checks | Outcome |
+| --- | --- | --- |
+| Saved means two durable copies and a majority of manifests | 6,498 | Held |
+| A restart is one whole checkpoint, within its bound and 0.1% of its energy | 1,587 | Held |
+| A block is within its bound, or exact | 500,218 | Held |
+| No step on missing or stale data | 639,631 | Held |
+| The state and the energy are within the tolerance at every step | 38,942 | Held. The worst recorded error was 0.31 of its limit |
+| The traces are within theirs | 530 | Held |
+| An exact `sbx-wave` has the same bits after any restarts | 13 | Held |
+| Frames are within their bound, and kept arrays are the checkpoint's | 23,997 and 2,929 | Held |
+| Images, sums and streams have each step once | 1,371, 1,242 and 660 | Held |
+| A finished run gives its result again, bit for bit | 223 | Held |
+| After 75 with an archive, the disks may be wiped | 27 | Held, but see the third alarm |
+| A flip in an input, or during output, is caught | 14 | Held |
+| The launchers then roll back | The same | **Only three times in a run.** The manual now says so |
+| The nodes agree on the exit code, and leave no process | 477 and 252 | Held |
+| Each block keeps `block_tolerance` | 267,536 | Held |
+| No value is off by more than `block_bound` | 25,284 | Held in real steps, by inference. See the first alarm |
+| `sbx verify` passes sound stores | 108 | **One needless failure** |
+| Moved, copied and new folders keep their steps over wipes, and leave their originals whole | 30 histories of three stages, with 180 kills and stops, and 93 wipes | Held |
+| A preloaded call that repeats an earlier step's blocks is exact, also after a resume | 40 seeded programs | Held |
+
+Five scenarios raised alarms:
+
+1. **Two had chunks over `block_bound`.** Those chunks had values from 1e6 to 1e25, and every real state matched the reference. So they were test steps, as in the earlier passes.
+2. **A fourth and a fifth flip in one run gave 64,** where the first three were rolled back. sbx then takes them for a mistake in the program. The same command went on, and ended right.
+3. **One was refused after a wipe.** The wipe had emptied its output folders too, and it had no fingerprint, which the manual demands then. The archive was left alone.
+4. **One had four manifests in a store,** on a machine that was cut off for good. The fourth was the anchor, which the checker does not know. `sbx verify` also gave 1 there, for a folder with no checkpoint, probably since its machine had lost power during the first start. Both real runs were whole.
+
+One more job was refused, after two wipes and an old disk among three machines. That is beyond the promise, and the checker excuses it.
+
+### Searches in the last changes
+
+These ran on commits from ddb66cd9 to 13f90404, each aimed at one change.
+
+| Change | Search | Outcome |
+| --- | --- | --- |
+| Going back for an overdraft | 67 runs whose level was raised near a save, a stop, a kill or the end | All within the tolerance, and their sums had each step once |
+| The twin's draws | 108 sheets with a fed mode, stopped 299 times after their last step, some onto other boxes | No miss |
+| The kick of a faded run, which is still one draw | 791 damped sheets whose error rises and falls again. The first pass of 48 was over the tolerance | All 48 started over. The worst that passed had 0.44 tolerances. We had expected misses |
+| The audit's round-off and other boxes | 202 new seeds of its own search, with 116 over their limit | No miss |
+| The audit's early end, until half of the run | 379 new seeds, with 149 over their limit | No miss |
+| Silent sources | 24 runs with late and sampled sources | The bits of 39c2c1c9. All 120 resumes with a changed late source were refused |
+| Repeated tables | 90 programs | Two sent the same values in other blocks, and got noise. One was refused for a field that rests. The manual now states both |
+| Branches and archives | About 100 histories with wipes | Two needless refusals, below |
+| The typical link | One job on 19 machines with capped links, and one killed | Traces within 2e-6 |
+
+- A finished run's copy gave 0 with its own archive, and was refused after a wipe. "Let a copy that took no step resume from its own archive" mended that.
+- A copy's new archive lacks the stages that it has not yet opened. That is open, as `copy_stopped_before_a_later_stage`.
+
+The shortened manual was compared with that of 39c2c1c9, but for the plan, the glossary and the pages of figures. It had lost three limits, which are back, and no upgrade step.
+The tutorial worked from its second part on, and so did the short trial of the elastic page. Two of the tutorial's counts were stale, and are mended.
+
+Not tried this time: strides and looks by the star other than in the load, teams' overdrafts, FFTW's swaps of tables, the demo, MPICH, Slurm, C and Fortran clients, and `round_off` under faults.

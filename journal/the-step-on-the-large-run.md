@@ -23,7 +23,7 @@ They go by the wall clock, so they hold time for which the tunnel had the core, 
 The worker has about 70% of its machine's time. The rest is its mates' passes along z, their updates and the sum of states.
 On one host, with 8 ranks and 5 million cells to each of four cores, a step took 18 ns a cell against the floor of 6.8. No function had over 6%, and the codec had 17% in all.
 
-So the kernels are 2.6 times their floor, with no one of them to blame. **What stands in the way is the slowest machine.** In the run's first minutes the median one had 0.25 s of its own in a step and the slowest 0.8, as long as the step.
+So that step is 2.6 times its floor, with no one kernel to blame. **What stands in the way is the slowest machine.** In the run's first minutes the median one had 0.25 s of its own in a step and the slowest 0.8, as long as the step.
 
 ## What was tried
 

@@ -2,6 +2,31 @@
 
 Each comparison ran in a fresh sandbox with 32 AMD EPYC cores, in three alternating turns, at 25 MB/s a rank unless it says otherwise. The rows give turns 1, 2 and 3.
 
+## The release against 0.6
+
+These are 481c7cf1 and 13f90404, with seed 7741, on a quiet host. Every run kept its limits. The release has one later mend, for a sum that is NaN. The whole runs went side by side, and `lab_pencils` after them.
+
+| | 0.6 | 13f90404 | Gain of the medians | Target |
+| --- | --- | --- | --- | --- |
+| `shot`, s | 39.3, 38.4, 38.1 | 29.5, 29.3, 30.7 | 1.30 | 2 |
+| Its second shot | 36.8, 33.8, 35.9 | 25.5, 25.3, 24.6 | 1.42 | 2 |
+| That one's overhead, % | 57, 69, 58 | 42, 43, 43 | | 40% |
+| `box_shot`, s | 41.4, 41.2, 41.9 | 27.5, 27.0, 27.3 | 1.52 | 2 |
+| Its second shot | 38.3, 36.1, 39.1 | 22.9, 23.1, 22.4 | 1.67 | 2 |
+| That one's overhead, % | 97, 106, 77 | 52, 56, 58 | | 40% |
+| `long --grid 64 64 16`, s | 78.4, 75.5, 78.3 | 37.1, 34.1, 35.3 | 2.22 | |
+| Its overhead, % | 161, 188, 180 | 30, 45, 35 | | 12% |
+| `lab_pencils`' mean step, ms | 211.3, 220.2, 215.9 | 114.2, 103.3, 103.3 | 2.09 | 2.5 |
+| Its plain step, ms | 93.4, 99.9, 98.6 | 90.7, 78.2, 80.0 | 1.23 | |
+| The step that saves, s | 3.5, 3.6, 3.6 | 1.1, 1.0, 1.1 | 3.3 | 4 plain steps, and it is 13 |
+| Its checks, s | 65.8, 67.7, 66.5 | 34.6, 33.9, 32.6 | 1.96 | |
+| Its memory, MB | 2,865, 2,862, 2,858 | 2,768, 2,776, 2,776 | 1.03 | |
+
+**Every target in that table is missed.** Raw was not run again: its times are f06e8daf's, and its memory b99c29cb's.
+
+`bench.pml` ran at 13f90404 only, beside the warm-up of `lab_pencils`, so that all 32 cores were in use. `auto` took 290, 294 and 297 s, with 2.59 test steps for each real one, where the target is 1.5. One run at `round_off` took 96 s.
+f06e8daf had taken 200 s with 2.21 test steps, and 67 s. `round_off` has no test steps and slowed by nearly as much, so we take most of the loss for the load. No run has shown that.
+
 ## A regression that was none
 
 `lab_pencils`' plain step had taken 77 ms, and some hours later 91 on another host, while 0.6's quiet turns took 98 on both. So we timed 74b6a636 against 39c2c1c9, with seed 5309 and the stage clock on. All six runs kept their limits.

@@ -40,3 +40,24 @@ It ended with 0 after 5 restarts, and sent 31 times fewer bytes. Against the unc
 ## The demo
 
 `scripts/demo` passed at 25cf3a27, through its killed node. It sent 22.7 times fewer bytes, with an error of 1.3e-4 for an estimate of 1.8e-4.
+
+## The results that the campaign's page gave until 0.7
+
+These are runs of `scripts/faults --seed 7` with 6 or 7 jobs, on 9 to 19 cores of a host with 32 and a load of 45 to 120. The nodes of a scenario share that host.
+The commits lack this version's last fixes. Apart from `hard/*`, only 480 scenarios depend on the route. No saved data was lost, and no answer was outside its tolerance.
+
+| Route | Commit | Ran | Passed | Failed |
+| --- | --- | --- | --- | --- |
+| `transposes` | 1d5c459d | All 806 | 784 | 22 |
+| `fft` | 1d5c459d | 480 of 480 | 468 | 12 |
+| `edges` | 25cf3a27 | 480 of 480 | 473 | 7 |
+| `hard/*`, by all three | 25cf3a27 | All 48 | 48 | 0 |
+
+By `transposes` that is 38,282 saves, 1,876 restores and 3,848,853 exchanges, in 66 minutes on 9 cores. The worst state error was 8.9e-4.
+
+Most failures were [the campaign's own](campaign-of-0.6.md), and are mended. `two_passes_restart_after_every_save` still fails:
+a few of its 43 starts are exact, since the cut of the edge modes does not fit in the second pass's tolerance.
+`slow_machine_is_replaced/processor/0` has blamed the link on an overloaded host, and `run_of/acoustic/thirty_restarts/always` has taken a second pass. Both passed when last run, with no fix aimed at them.
+
+A later sample of 290 of the 801 scenarios ran at 125534c7, with `--seed 811 --laplacian fft`, and 288 passed. Both failures are mended.
+At 298811e6, one scenario of each of 144 kinds ran with `--seed 7 --laplacian fft`, and only `two_passes_restart_after_every_save` failed.

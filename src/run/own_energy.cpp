@@ -8,8 +8,6 @@
 namespace sbx::run {
 namespace {
 
-/// Of promise 2.
-constexpr double kMostChangeBySave = 1e-3;
 /// Under this share of its own highest amplitude, a source cannot double the energy.
 constexpr double kSilentShare = 1e-6;
 /// The least jumps, as shares of the highest energy so far.
@@ -32,22 +30,6 @@ double OwnEnergy::share() {
   if (!exchanger_->by_lossy_routes(call)) call();
   if (!exchanges_) exchanges_ = comm_->any(exchanger_->traffic().bytes_raw > before);
   return share;
-}
-
-bool OwnEnergy::is_kept_by_save(State& state, checkpoint::Checkpointer& checkpointer,
-                                double error_energy, std::optional<double> energy) {
-  const auto total = [this] { return comm_->all_reduce(share(), MPI_SUM); };
-  const double before = energy ? *energy : total();
-  // The copy's memory is free again before the piece is coded.
-  checkpointer.lend_memory(state.bytes());
-  double after = before;
-  {
-    const StateCopy real(state, checkpointer);
-    if (checkpointer.round_trip(*comm_, error_energy) > 0) after = total();
-    real.put_back();
-  }
-  checkpointer.lend_memory(0);
-  return comm_->all(std::abs(after - before) <= kMostChangeBySave * std::abs(before));
 }
 
 void OwnEnergy::note_sources(std::int64_t steps_done, std::span<const double> amplitudes) {

@@ -8,9 +8,8 @@
 #include <vector>
 
 #include "budget/cadence.hpp"
-#include "checkpoint/checkpointer.hpp"
+#include "comm/communicator.hpp"
 #include "exchange/exchanger.hpp"
-#include "record/state.hpp"
 #include "verify/energy/jumps.hpp"
 
 namespace sbx::run {
@@ -23,12 +22,6 @@ class OwnEnergy {
 
   /// This rank's part of the present state's energy. Collective.
   double share();
-
-  /// Whether a checkpoint that may add so much error keeps the present `energy` to 0.1%. It takes
-  /// the energy of the state as a restore would give it, and then puts the real one back. With no
-  /// `energy`, it takes that too. Collective.
-  bool is_kept_by_save(State& state, checkpoint::Checkpointer& checkpointer, double error_energy,
-                       std::optional<double> energy);
 
   // The watch for flipped bits. With no net input it can judge only steps with silent sources.
 

@@ -42,21 +42,17 @@ bool SaveFit::fit(const TotalEnergy& total, double energy, double least_unit, do
   checkpointer_->lend_memory(state_->bytes());
   {
     const StateCopy real(*state_, *checkpointer_);
-    for (int tries = 0; tries < kMostTries; ++tries) {
+    for (int tries = 0; tries < kMostTries && !fits; ++tries) {
       checkpointer_->set_unit(least_unit * unit_factor_);
-      if (!(checkpointer_->round_trip(*comm_, error_energy) > 0)) {
-        fits = tries == 0;
-        unit_factor_ = 1;
-        break;
+      double excess = 0;
+      if (checkpointer_->round_trip(*comm_, error_energy) > 0) {
+        if (!comm_->all(std::abs(total() - energy) <= kMostChangeBySave * std::abs(energy))) break;
+        excess = energy_of_error(total, real, energy, lift) / error_energy;
+        excess = comm_->all_reduce(std::isfinite(excess) ? excess : kExcessWithNoReading, MPI_MAX);
       }
-      const bool keeps_energy =
-          comm_->all(std::abs(total() - energy) <= kMostChangeBySave * std::abs(energy));
-      double excess = energy_of_error(total, real, energy, lift) / error_energy;
-      excess = comm_->all_reduce(std::isfinite(excess) ? excess : kExcessWithNoReading, MPI_MAX);
-      real.put_back();
-      if (excess > 1 || excess < kAim) unit_factor_ = std::max(unit_factor_ * excess / kAim, 1.0);
-      fits = keeps_energy && excess <= 1;
-      if (excess <= 1) break;
+      fits = excess <= 1;
+      if (!fits) real.put_back();
+      if (!fits || excess < kAim) unit_factor_ = std::max(unit_factor_ * excess / kAim, 1.0);
     }
     real.put_back();
   }

@@ -8,6 +8,7 @@
 
 #include "base/arithmetic.hpp"
 #include "base/checksum.hpp"
+#include "base/parity.hpp"
 
 namespace sbx::run {
 namespace {
@@ -41,6 +42,7 @@ void DeclaredInputs::seal() {
   std::string declared;
   for (auto& [name, input] : inputs_) {
     input.digest = present_digest(input.bytes);
+    input.parity = base::parity(input.bytes);
     declared += fmt::format("{}{}", declared.empty() ? "the inputs " : ", ", name);
   }
   if (inputs_.empty()) declared = has_none_ ? "no_inputs" : "nothing";
@@ -84,7 +86,8 @@ void DeclaredInputs::start_comparison(std::int64_t steps_done) {
   });
   std::vector<double> changes(inputs_.size());
   if (changed != inputs_.end()) {
-    on_change_(changed->first);
+    const auto& [name, input] = *changed;
+    on_change_(name, base::flipped_bit(input.parity, base::parity(input.bytes)));
     changes[std::distance(inputs_.begin(), changed)] = 1;
   }
   comparison_ = Comparison{steps_done, {*comm_, changes}};

@@ -22,9 +22,9 @@ namespace sbx::run {
 /// nothing.
 class DeclaredInputs {
  public:
-  /// A rank calls it with an input's name as it sees the change. It may throw another error than
-  /// the refusal.
-  using OnChange = std::function<void(const std::string&)>;
+  /// A rank calls it as it sees a change, with the input's name, and the bit if just one has
+  /// flipped. It may throw another error than the refusal.
+  using OnChange = std::function<void(const std::string&, std::optional<int>)>;
 
   DeclaredInputs(const comm::Communicator& comm, OnChange on_change)
       : comm_(&comm), on_change_(std::move(on_change)) {}
@@ -53,6 +53,7 @@ class DeclaredInputs {
     Array<const std::byte> bytes;
     InputParts parts;
     std::uint64_t digest = 0;
+    std::uint64_t parity = 0;
   };
   struct Comparison {
     std::int64_t steps_done = 0;

@@ -21,7 +21,7 @@ OwnEnergy::OwnEnergy(const comm::Communicator& comm, exchange::Exchanger& exchan
     : comm_(&comm),
       exchanger_(&exchanger),
       share_(std::move(share)),
-      last_loud_step_(tells_sources ? -1 : INT64_MAX) {}
+      tells_sources_(tells_sources) {}
 
 double OwnEnergy::share() {
   const std::int64_t before = exchanger_->traffic().bytes_raw;
@@ -33,41 +33,48 @@ double OwnEnergy::share() {
 }
 
 void OwnEnergy::note_sources(std::int64_t steps_done, std::span<const double> amplitudes) {
-  loudest_.resize(amplitudes.size());
+  auto& loudest = course_.loudest;
+  loudest.resize(amplitudes.size());
   for (std::size_t i = 0; i < amplitudes.size(); ++i) {
-    loudest_[i] = std::max(loudest_[i], std::abs(amplitudes[i]));
-    if (std::abs(amplitudes[i]) > kSilentShare * loudest_[i]) last_loud_step_ = steps_done;
+    loudest[i] = std::max(loudest[i], std::abs(amplitudes[i]));
+    if (std::abs(amplitudes[i]) > kSilentShare * loudest[i]) course_.last_loud_step = steps_done;
   }
 }
 
-bool OwnEnergy::is_due(std::int64_t step) const {
-  return step % gap_ == 0 && (exchanges_ != true || is_running_away()) &&
-         last_loud_step_ < step - 2;
+// The first readings come step by step, so that the watch is soon ready. Their gaps then double,
+// so that an energy which grows by itself is seen to.
+bool OwnEnergy::is_due(std::int64_t step, const JumpTest& test) const {
+  const std::int64_t silence = step - course_.last_loud_step - 3;
+  if (!tells_sources_ || silence < 0) return false;
+  return !test.is_ready() || std::has_single_bit(static_cast<std::uint64_t>(step)) ||
+         (silence == 0 && step - test.memory().step >= budget::Cadence::kLongestGap) ||
+         (step % course_.gap == 0 && (exchanges_ != true || is_running_away()));
 }
 
 // An ignition is sudden beside the usual gap, but not from one step to the next, as a flip is. So
 // there are several readings in the time that the rise takes to quicken by a factor of e.
-void OwnEnergy::follow_rise(const EnergyReading& reading) {
+void OwnEnergy::follow_rise(const EnergyReading& reading, const JumpMemory& before) {
   constexpr double kReadingsInAFold = 8;
-  const EnergyReading before = std::exchange(last_, reading);
   const auto steps = static_cast<double>(reading.step - before.step);
-  const bool is_own = reading.energy > highest_ && !reading.net_input && !reading.has_gap;
+  const bool is_own =
+      before.step >= 0 && reading.energy > before.peak && !reading.net_input && !reading.has_gap;
   const double rise = is_own ? (reading.energy - before.energy) / steps : 0;
-  const double quickening = rise / std::exchange(last_rise_, rise);
-  gap_ = std::min(2 * gap_, budget::Cadence::kLongestGap);
+  const double quickening = rise / std::exchange(course_.last_rise, rise);
+  auto& gap = course_.gap;
+  gap = std::min(2 * gap, budget::Cadence::kLongestGap);
   if (!(quickening > 1) || !std::isfinite(quickening)) return;
   const double wanted = steps / std::log(quickening) / kReadingsInAFold;
-  gap_ = static_cast<std::int64_t>(
-      std::bit_floor(static_cast<std::uint64_t>(std::clamp<double>(wanted, 1, gap_))));
+  gap = static_cast<std::int64_t>(
+      std::bit_floor(static_cast<std::uint64_t>(std::clamp<double>(wanted, 1, gap))));
 }
 
 std::optional<Jump> OwnEnergy::hold(EnergyReading reading, JumpTest& test) {
-  if (!reading.net_input) reading.has_gap |= last_loud_step_ >= test.step();
+  const JumpMemory& before = test.memory();
+  if (!reading.net_input)
+    reading.has_gap |= !tells_sources_ || course_.last_loud_step >= before.step;
   const double least = reading.net_input ? kLeastJumpWithNetInput : kLeastJumpWithout;
-  auto jump = test.hold(reading, {least * highest_, HUGE_VAL});
-  follow_rise(reading);
-  if (!jump) highest_ = std::fmax(highest_, reading.energy);
-  return jump;
+  follow_rise(reading, before);
+  return test.hold(reading, {least * before.peak, HUGE_VAL});
 }
 
 }  // namespace sbx::run

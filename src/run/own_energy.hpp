@@ -5,12 +5,13 @@
 #include <cstdint>
 #include <functional>
 #include <span>
-#include <vector>
+#include <utility>
 
 #include "budget/cadence.hpp"
 #include "comm/communicator.hpp"
 #include "exchange/exchanger.hpp"
 #include "verify/energy/jumps.hpp"
+#include "verify/energy/memory.hpp"
 
 namespace sbx::run {
 
@@ -26,27 +27,27 @@ class OwnEnergy {
   // The watch for flipped bits. With no net input it can judge only steps with silent sources.
 
   void note_sources(std::int64_t steps_done, std::span<const double> amplitudes);
-  /// Whether to read the energy after this step. One that exchanges data is read only for saves.
-  [[nodiscard]] bool is_due(std::int64_t step) const;
+  /// Whether to read the energy after this step. One that exchanges data is read seldom, but for
+  /// saves.
+  [[nodiscard]] bool is_due(std::int64_t step, const JumpTest& test) const;
   /// Whether the energy rises ever faster by itself, so that readings are due more often.
-  [[nodiscard]] bool is_running_away() const { return gap_ < budget::Cadence::kLongestGap; }
+  [[nodiscard]] bool is_running_away() const { return course_.gap < budget::Cadence::kLongestGap; }
   /// Holds a reading to those before. With no replay to clear the solver, only a large jump counts.
   [[nodiscard]] std::optional<Jump> hold(EnergyReading reading, JumpTest& test);
-  void begin_pass() { highest_ = 0; }
+
+  [[nodiscard]] const Course& course() const { return course_; }
+  /// At a restart, or with a new one for a pass.
+  void follow(Course course) { course_ = std::move(course); }
 
  private:
-  void follow_rise(const EnergyReading& reading);
+  void follow_rise(const EnergyReading& reading, const JumpMemory& before);
 
   const comm::Communicator* comm_;
   exchange::Exchanger* exchanger_;
   std::function<double()> share_;
-  std::optional<bool> exchanges_;    ///< Known after the first call.
-  std::vector<double> loudest_;      ///< By source.
-  std::int64_t last_loud_step_ = 0;  ///< The steps done before it. Never past, for a `step(n)`.
-  double highest_ = 0;               ///< Of the readings.
-  EnergyReading last_;
-  double last_rise_ = 0;  ///< For each step up to that, if it was the highest yet.
-  std::int64_t gap_ = budget::Cadence::kLongestGap;
+  bool tells_sources_;
+  std::optional<bool> exchanges_;  ///< Known after the first call.
+  Course course_;
 };
 
 }  // namespace sbx::run

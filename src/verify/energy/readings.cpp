@@ -38,24 +38,35 @@ std::optional<EnergyReading> EnergyReadings::take(std::int64_t step) {
 }
 
 std::optional<EnergyReading> EnergyReadings::take_now() {
-  if (in_flight_.empty()) return {};
+  const auto earlier = std::exchange(put_off_, {});
+  if (in_flight_.empty()) return earlier;
   auto [sum, summed] = std::move(in_flight_.front());
   in_flight_.pop_front();
   const auto items = summed.totals();
   // An energy that has jumped must not raise its own limit.
   const double rounding = sum.rounding * std::abs(std::exchange(last_energy_, items[energy]));
-  return EnergyReading{
+  const auto own_before = std::exchange(last_share_, sum.items[energy]);
+  EnergyReading reading{
       .step = sum.step,
       .energy = items[energy],
       .net_input = items[lacks_input] == 0 ? std::optional(items[net_input]) : std::nullopt,
       .noise = items[noise] + rounding,
       .resolution = items[is_float] > 0 ? kFloatResolution : kDoubleResolution,
-      .has_gap = sum.has_gap};
+      .has_gap = sum.has_gap,
+      .own_part = own_before ? sum.items[energy] - *own_before - sum.items[net_input] : 0};
+  if (!earlier) return reading;
+  if (reading.net_input) *reading.net_input += earlier->net_input.value_or(0);
+  reading.noise += earlier->noise;
+  reading.has_gap |= earlier->has_gap;
+  reading.own_part += earlier->own_part;
+  return reading;
 }
 
 void EnergyReadings::clear() {
   for (auto& [steps, sum] : in_flight_) sum.totals();
   in_flight_.clear();
+  put_off_.reset();
+  last_share_.reset();
   open_ = {};
   has_begun_ = false;
 }

@@ -35,10 +35,17 @@ class EnergyReadings {
 
   /// The oldest reading that is due by `step`, if any.
   [[nodiscard]] std::optional<EnergyReading> take(std::int64_t step);
-  /// The same whether or not it is due. It waits for all ranks.
+  /// The same whether or not it is due, and last of all one that was put off. It waits for all
+  /// ranks.
   [[nodiscard]] std::optional<EnergyReading> take_now();
+  /// Whether another is on its way.
+  [[nodiscard]] bool has_more() const { return !in_flight_.empty(); }
+  /// The next reading that is taken has this one's steps too.
+  void put_off(const EnergyReading& reading) { put_off_ = reading; }
   /// Waits for the sums in flight, and forgets them.
   void clear();
+  /// After that: the energy that the first reading follows.
+  void follow(double total) { last_energy_ = total; }
 
  private:
   enum Item : std::uint8_t { energy, net_input, noise, lacks_input, is_float };
@@ -54,7 +61,9 @@ class EnergyReadings {
   const comm::Communicator* comm_;
   Steps open_;
   std::deque<std::pair<Steps, comm::LateSum>> in_flight_;
+  std::optional<EnergyReading> put_off_;
   double last_energy_ = 0;
+  std::optional<double> last_share_;
   bool has_begun_ = false;
 };
 

@@ -19,6 +19,8 @@ namespace {
 
 constexpr const char* kFileName = ".sbx-setbacks";
 
+/// The first word has a byte for the cause and one for the spread. The rest of it numbers the
+/// start.
 using Words = std::array<std::int64_t, 4>;
 
 struct Note {
@@ -36,23 +38,6 @@ std::uint64_t digest_of(const std::string& text) {
 
 }  // namespace
 
-// A sick machine may strike the same steps twice, but hardly with the same force. A jump that noise
-// makes has another size each time, so there is a last try.
-bool is_repeat(std::span<const Setback> earlier, const Setback& setback) {
-  constexpr int kMostTries = 3;
-  int tries = 0;
-  for (const Setback& then : earlier) {
-    if (then.cause != setback.cause || then.first_step >= setback.last_step ||
-        setback.first_step >= then.last_step) {
-      continue;
-    }
-    const double ratio = setback.imbalance / then.imbalance;
-    if (then.imbalance == setback.imbalance || (ratio > 0.5 && ratio < 2)) return true;
-    ++tries;
-  }
-  return tries >= kMostTries;
-}
-
 SetbackNotes::SetbackNotes(const comm::Communicator& comm, const CheckpointOptions& options)
     : comm_(&comm), key_(digest_of(checkpoint::fingerprint_of(options))) {
   if (comm.rank() == 0 && !options.folder.empty()) files_.push_back(options.folder / kFileName);
@@ -60,9 +45,10 @@ SetbackNotes::SetbackNotes(const comm::Communicator& comm, const CheckpointOptio
     files_.emplace_back(fmt::format("{}{}-{:x}", roll, kFileName, digest_of(options.folder)));
 }
 
-bool SetbackNotes::add(const Setback& setback) const {
-  const Words words{setback.cause, setback.first_step, setback.last_step,
-                    std::bit_cast<std::int64_t>(setback.imbalance)};
+bool SetbackNotes::add(const Sighting& sighting) const {
+  const Words words{sighting.cause | static_cast<std::int64_t>(sighting.spread) << 8 | start_ << 16,
+                    sighting.first_step, sighting.last_step,
+                    std::bit_cast<std::int64_t>(sighting.size)};
   const Note note{words, checksum_of(words, key_)};
   bool is_written = false;
   for (const auto& path : files_) {
@@ -72,7 +58,7 @@ bool SetbackNotes::add(const Setback& setback) const {
   return is_written;
 }
 
-std::vector<Setback> SetbackNotes::read() const {
+std::vector<Sighting> SetbackNotes::read() {
   std::set<Words> own;
   for (const auto& path : files_) {
     std::ifstream file(path, std::ios::binary);
@@ -81,15 +67,21 @@ std::vector<Setback> SetbackNotes::read() const {
     }
   }
   // The first rank that has any left hands them to all.
-  std::vector<Setback> all;
+  std::vector<Sighting> all;
+  std::set<std::int64_t> starts;
   for (int from = 0; (from = comm_->all_reduce(own.empty() ? comm_->size() : comm_->rank(),
                                                MPI_MIN)) < comm_->size();) {
     std::vector<Words> found(own.begin(), own.end());
     comm_->broadcast(found, from);
     for (const Words& words : found) {
       own.erase(words);
-      all.push_back({static_cast<std::uint8_t>(words[0]), words[1], words[2],
-                     std::bit_cast<double>(words[3])});
+      // Several ranks may have seen the same. The notes of 0.7 and before number no start.
+      const std::int64_t start = words[0] >> 16;
+      if (start > 0 && !starts.insert(start).second) continue;
+      start_ = std::max(start_, start + 1);
+      all.push_back({{static_cast<std::uint8_t>(words[0]), words[1], words[2],
+                      std::bit_cast<double>(words[3])},
+                     static_cast<Spread>(words[0] >> 8)});
     }
   }
   return all;

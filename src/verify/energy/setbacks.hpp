@@ -4,17 +4,13 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <span>
 #include <vector>
 
 #include "comm/communicator.hpp"
-#include "record/record.hpp"
 #include "sbx/options.hpp"
+#include "verify/energy/remedy.hpp"
 
 namespace sbx::run {
-
-/// Whether the run has gone back for the same thing before, in some of those steps.
-bool is_repeat(std::span<const Setback> earlier, const Setback& setback);
 
 /// The notes are in the output folder, and under sbx's launchers also on each machine, since rank 0
 /// may move and the folder need not be shared.
@@ -23,9 +19,9 @@ class SetbackNotes {
   SetbackNotes(const comm::Communicator& comm, const CheckpointOptions& options);
 
   /// Returns whether this rank has written it anywhere. Not collective.
-  bool add(const Setback& setback) const;
-  /// Those that any rank finds. Collective.
-  [[nodiscard]] std::vector<Setback> read() const;
+  bool add(const Sighting& sighting) const;
+  /// Those that any rank finds, one for each start that has left any. Collective.
+  [[nodiscard]] std::vector<Sighting> read();
   /// Not collective.
   void remove() const;
 
@@ -33,6 +29,7 @@ class SetbackNotes {
   const comm::Communicator* comm_;
   std::uint64_t key_;  ///< Of the run's fingerprint.
   std::vector<std::filesystem::path> files_;
+  std::int64_t start_ = 1;  ///< Higher than that of every note so far.
 };
 
 }  // namespace sbx::run

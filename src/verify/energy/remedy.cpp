@@ -1,0 +1,148 @@
+#include "verify/energy/remedy.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace sbx::run {
+namespace {
+
+/// With no good save between them. The launchers allow a job one more failure.
+constexpr int kMostTries = 3;
+/// A solver that has made a jump may make others of up to so many times its share of the peak.
+constexpr double kOwnJumpsRise = 3;
+/// The energy is booked at other steps in each start, and so is an overdraft.
+constexpr std::int64_t kStepsOfAnOverdraft = 64;
+
+bool is_jump(const Setback& setback) {
+  return setback.cause == Setback::kEnergy || setback.cause == Setback::kUnexplained ||
+         setback.cause == Setback::kNotFinite;
+}
+
+bool overlap(const Setback& one, const Setback& other) {
+  return one.first_step < other.last_step && other.first_step < one.last_step;
+}
+
+bool is_alike(const Setback& one, const Setback& other, double share) {
+  return std::abs(one.size / other.size - 1) < share;
+}
+
+/// Whether two jumps in overlapping steps are the same, but for what parts two tries anyway.
+bool is_same(const Setback& then, const Setback& now, Fidelity fidelity) {
+  const double share = fidelity == Fidelity::exact       ? 1e-5
+                       : fidelity == Fidelity::round_off ? 1e-3
+                                                         : 1e-2;
+  if (then.cause != Setback::kNotFinite && now.cause != Setback::kNotFinite)
+    return is_alike(then, now, share);
+  return then.cause == now.cause && then.last_step == now.last_step && now.size != 0 &&
+         (then.size == now.size || is_alike(then, now, share));
+}
+
+bool is_habit(const Situation& situation, const Setback& now) {
+  return std::ranges::any_of(situation.recorded, [&](const Setback& own) {
+    if (own.cause != Setback::kUnbalanced) return false;
+    if (now.cause == Setback::kNotFinite) return std::isinf(own.size);
+    return std::isfinite(own.size) &&
+           std::abs(now.size) < kOwnJumpsRise * own.size * situation.peak_energy;
+  });
+}
+
+bool has_come_again(const Situation& situation, const Sighting& now) {
+  int tries = 0;
+  bool has_same = false;
+  bool are_all_alike = true;
+  for (const Sighting& then : situation.earlier) {
+    if (!is_jump(then) || !overlap(then, now)) continue;
+    ++tries;
+    has_same |= is_same(then, now, situation.fidelity);
+    are_all_alike &= is_alike(then, now, 0.5);
+  }
+  const bool is_local = now.spread == Spread::one_rank;
+  // A stuck bit does come again. A launcher replaces its machine after two failures.
+  if (has_same) return tries >= (is_local && situation.way_back == WayBack::launcher ? 2 : 1);
+  // Noise, or a solver's own random numbers, make a jump of another size in each try.
+  if (situation.fidelity != Fidelity::lossy)
+    return tries >= kMostTries && now.spread == Spread::many_ranks;
+  if (now.cause == Setback::kUnexplained && !is_local) return tries >= 1;
+  return tries >= kMostTries && (!is_local || are_all_alike);
+}
+
+Remedy remedy_for_jump(const Situation& situation, const Sighting& now) {
+  const bool is_lossy = situation.fidelity == Fidelity::lossy;
+  if (!is_lossy && is_habit(situation, now)) return Remedy::excuse;
+  if (has_come_again(situation, now)) return is_lossy ? Remedy::start_over : Remedy::adopt;
+  // Noise that is louder than its price looks the same, and must not end the job.
+  if (is_lossy && now.cause == Setback::kUnexplained && situation.way_back != WayBack::launcher)
+    return Remedy::start_over;
+  if (situation.way_back != WayBack::no_checkpoint) return Remedy::go_back;
+  const auto is_open = [&](const Sighting& then) {
+    const auto settles = [&](const Setback& own) {
+      return own.cause == Setback::kUnbalanced && overlap(own, then);
+    };
+    return is_jump(then) && then.last_step > situation.saved_step &&
+           std::ranges::none_of(situation.recorded, settles);
+  };
+  return std::ranges::count_if(situation.earlier, is_open) < kMostTries ? Remedy::second_pass
+                                                                        : Remedy::give_up;
+}
+
+// A program's edit comes again at the same step, or by a counter that each start begins anew.
+Remedy remedy_for_change(const Situation& situation, const Sighting& now) {
+  const bool is_in_save = now.cause == Setback::kChangedInSave;
+  if (!is_in_save && situation.way_back != WayBack::launcher) return Remedy::refuse;
+  const auto count = [&](const auto& is_counted) {
+    return std::ranges::count_if(situation.earlier, [&](const Sighting& then) {
+      return then.cause == now.cause && is_counted(then);
+    });
+  };
+  const auto is_one_bit = [](const Setback& change) { return change.size > 0; };
+  const auto is_same_bit = [&](auto& then) { return overlap(then, now) && then.size == now.size; };
+  if (is_one_bit(now)) return count(is_same_bit) >= 2 ? Remedy::refuse : Remedy::go_back;
+  const bool is_edit =
+      count([&](auto& then) { return overlap(then, now) && !is_one_bit(then); }) > 0 ||
+      count([&](auto& then) { return then.size == now.size; }) >= kMostTries ||
+      count([&](auto& then) { return then.last_step > situation.saved_step; }) >= kMostTries;
+  return is_edit ? Remedy::refuse : Remedy::go_back;
+}
+
+Remedy remedy_for_overdraft(const Situation& situation, const Sighting& now) {
+  int tries = 0;
+  for (const Sighting& then : situation.earlier) {
+    if (then.cause != now.cause) continue;
+    if (std::abs(then.last_step - now.last_step) <= kStepsOfAnOverdraft) return Remedy::start_over;
+    if (then.last_step > situation.saved_step) ++tries;
+  }
+  return situation.way_back == WayBack::launcher && tries < kMostTries ? Remedy::go_back
+                                                                       : Remedy::start_over;
+}
+
+}  // namespace
+
+Remedy remedy_for(const Situation& situation, const Sighting& now) {
+  if (is_jump(now)) return remedy_for_jump(situation, now);
+  return now.cause == Setback::kOverdraft ? remedy_for_overdraft(situation, now)
+                                          : remedy_for_change(situation, now);
+}
+
+Setback own_jump(const Setback& jump, double peak_energy) {
+  const double size = std::abs(jump.size);
+  return {Setback::kUnbalanced, jump.first_step, jump.last_step,
+          jump.cause == Setback::kNotFinite ? HUGE_VAL
+                                            : size / (peak_energy + std::max(jump.size, 0.0))};
+}
+
+Revisit revisit_of(std::span<const Sighting> earlier, std::int64_t steps_done) {
+  int tries = 0;
+  bool is_edge = false;
+  for (const Sighting& then : earlier) {
+    if (!is_jump(then)) continue;
+    is_edge |= steps_done == then.first_step || steps_done == then.last_step;
+    if (steps_done <= then.first_step || steps_done > then.last_step) continue;
+    // Two energies that are not finite cannot be compared, but their steps and states can.
+    tries += then.cause == Setback::kNotFinite ? kMostTries : 1;
+  }
+  if (tries >= kMostTries) return Revisit::closely;
+  if (is_edge) return Revisit::edge;
+  return tries > 0 ? Revisit::inside : Revisit::none;
+}
+
+}  // namespace sbx::run

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "dice.hpp"
+#include "verify/energy/memory.hpp"
 
 namespace sbx::run {
 namespace {
@@ -125,6 +126,34 @@ TEST(JumpTest, AFieldThatIsBuildingUpIsExcusedOnce) {
   ASSERT_TRUE(onset);
   walk.test.excuse(*onset);
   for (const double work : {1e4, 1e8, 1e9}) EXPECT_FALSE(walk.read(work));
+}
+
+TEST(JumpTest, AJumpInTheFirstReadingsIsSeenTwoReadingsLate) {
+  for (int before = 1; before < 5; ++before) {
+    Walk walk(9);
+    for (int n = 0; n < before; ++n) EXPECT_FALSE(walk.read());
+    EXPECT_FALSE(walk.read(before == 1 ? 4 : 0.01));
+    EXPECT_FALSE(walk.read());
+    const auto jump = walk.read();
+    ASSERT_TRUE(jump) << before;
+    EXPECT_EQ(jump->first_step, before * kGap);
+  }
+}
+
+TEST(JumpTest, WhatGoesOnFromTheFirstReadingsIsTheSolversOwn) {
+  Walk walk(10);
+  for (const double work : {0.0, 0.0, 0.01, 0.02, -0.01, 0.03, 0.05}) EXPECT_FALSE(walk.read(work));
+  EXPECT_FALSE(walk.test.end());
+}
+
+TEST(JumpTest, ARestartJudgesItsFirstReadingAsAnUnbrokenRunWould) {
+  for (const double change : {0.02, 0.5}) {
+    Walk walk(11);
+    for (int n = 0; n < 8; ++n) EXPECT_FALSE(walk.read(0.01));
+    const auto bytes = WatchMemory{walk.test.memory()}.write();
+    walk.test = {WatchMemory::read(bytes).jumps, 8 * kGap, 0};
+    EXPECT_EQ(walk.read(change).has_value(), change > 0.1);
+  }
 }
 
 }  // namespace

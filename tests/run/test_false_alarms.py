@@ -80,10 +80,10 @@ def test_a_loss_is_the_solvers_own_though_its_wave_has_gone(tmp_path: Path) -> N
     assert "jumped" not in start(ABSORBER, tmp_path).stderr
 
 
-def test_a_repeat_in_the_first_readings_ends_the_watch(tmp_path: Path) -> None:
+def test_a_repeat_in_the_first_readings_is_the_solvers_own(tmp_path: Path) -> None:
     assert "the energy jumped" in start(LOSS, tmp_path, code=70).stderr
     said = start(LOSS, tmp_path).stderr
-    assert "of step 200" in said and "watches it no more" in said
+    assert "of step 200" in said and "so the solver does that itself" in said
 
 
 def test_a_flip_in_a_test_state_is_no_edit(tmp_path: Path) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from tests.launch.nodes import PATIENCE_S, SBX
-from tests.support.mpirun import BUILD, PYTHON, mpirun, needs_open_mpi
+from tests.support.mpirun import BUILD, PYTHON, mpirun, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 PROGRAM = """if True:
@@ -89,3 +89,41 @@ def test_so_it_is_with_an_input(tmp_path: Path, habit: str, code: int, words: st
     assert job.returncode == code, job.stderr
     assert "the input model of rank 1, on " in job.stderr
     assert words in job.stdout + job.stderr
+
+
+# Each pass of step 170 on the second machine doubles one value, as a stuck bit would.
+STUCK = """if True:
+    import os, sys, numpy as np, sbx
+    from pathlib import Path
+    from mpi4py import MPI
+    comm, out, compress = MPI.COMM_WORLD, Path(sys.argv[1]), sys.argv[2]
+    u, sick, is_next = np.ones((1, 8, 8)), out.with_name("sick"), [False]
+    if comm.rank == 1 and not sick.exists():
+        sick.write_text(os.environ["SBX_MACHINE"])
+
+    def advance(amplitudes):
+        np.negative(u, out=u)
+        if is_next.pop() and sick.read_text() == os.environ["SBX_MACHINE"]:
+            u[0, 3, 3] *= 2
+        is_next.append(False)
+
+    def after_step(n):
+        is_next[0] = n == 170
+
+    def energy():
+        return float(np.sum(u * u))
+
+    with sbx.exit_on_error(), sbx.Run(comm, steps=300, progress=False, compress=compress,
+                                      checkpoint_folder=out, checkpoint_every_steps=50) as run:
+        run.protect_field("u", u, (comm.size, 8, 8), ((comm.rank, 0, 0), u.shape))
+        run.no_inputs()
+        run.solve(advance=advance, energy=energy, report=lambda: (energy(), 0.0),
+                  after_step=after_step)
+        assert np.allclose(u, 1, atol=0.01) and run.statistics().steps_given_up == 0"""
+
+
+@pytest.mark.parametrize("compress", ["lossless", "always", "round_off"])
+def test_a_machine_with_a_stuck_bit_is_drained(tmp_path: Path, compress: str) -> None:
+    job = run([SBX, "run", "--machines", "2", "--spares", "1", "--ranks", "2", "--store",
+               tmp_path / "stores", "--", PYTHON, "-c", STUCK, tmp_path / "out", compress])
+    assert "incarnation 3 on 2 machines, without " in job.stderr

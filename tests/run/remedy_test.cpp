@@ -1,0 +1,167 @@
+#include "verify/energy/remedy.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <vector>
+
+namespace sbx::run {
+namespace {
+
+using enum Fidelity;
+using enum Remedy;
+using enum Spread;
+using enum WayBack;
+
+Sighting jump(double size, Spread spread = unknown, std::int64_t first_step = 100) {
+  return {{Setback::kEnergy, first_step, first_step + 32, size}, spread};
+}
+Sighting doubt(double size, Spread spread) {
+  return {{Setback::kUnexplained, 100, 164, size}, spread};
+}
+Sighting overflow(std::int64_t step, double squares) {
+  return {{Setback::kNotFinite, step - 1, step, squares}};
+}
+Sighting flip(std::int64_t step, int bit) {
+  return {{Setback::kChangedState, step - 1, step, bit + 1.0}};
+}
+Sighting edit(std::int64_t step, double steps_of_start,
+              Setback::Cause cause = Setback::kChangedState) {
+  return {{cause, step - 1, step, -steps_of_start}};
+}
+Sighting overdraft(std::int64_t step) { return {{Setback::kOverdraft, step, step}}; }
+
+struct Row {
+  const char* what;
+  std::vector<Sighting> earlier;
+  Sighting now;
+  Remedy remedy;
+  WayBack way_back = launcher;
+  Fidelity fidelity = exact;
+  std::int64_t saved_step = 0;
+  std::vector<Setback> recorded{};
+};
+
+void expect_table(const std::vector<Row>& rows) {
+  for (const Row& row : rows) {
+    const Situation situation{row.earlier, row.recorded, row.saved_step,
+                              1,           row.way_back, row.fidelity};
+    EXPECT_EQ(remedy_for(situation, row.now), row.remedy) << row.what;
+  }
+}
+
+TEST(Remedy, AStateIsKeptOnlyIfItsJumpIsNoDamage) {
+  const std::vector like{jump(1.1, one_rank), jump(0.9, one_rank), jump(1.001, one_rank)};
+  const Sighting local = jump(1, one_rank);
+  const Sighting endless = jump(HUGE_VAL);
+  expect_table({
+      {"the first", {}, jump(1), go_back},
+      {"the very same", {jump(1)}, jump(1), adopt},
+      {"the same in other steps", {jump(1, unknown, 132)}, jump(1), go_back},
+      {"nearly the same", {jump(1.0005)}, jump(1), go_back},
+      {"the same but for round-off", {jump(1.0005)}, jump(1), adopt, launcher, round_off},
+      {"a stuck bit, perhaps", {local}, local, go_back},
+      {"the same on another machine", {local, local}, local, adopt},
+      {"no machine will be replaced", {local}, local, adopt, user},
+      {"four like flips", like, local, go_back},
+      {"four like flips that have spread", like, jump(1), go_back},
+      {"the fourth is no flip", like, jump(1, many_ranks), adopt},
+      {"the second may be a flip in a spectrum", {jump(2)}, jump(1, many_ranks), go_back},
+      {"four endless sums", {endless, endless, endless}, endless, go_back},
+      {"an overflow of an unknown state", {overflow(9, 0)}, overflow(9, 0), go_back},
+      {"an overflow of another state", {overflow(9, 1e40)}, overflow(9, 2e40), go_back},
+      {"an overflow in another step", {overflow(9, 1e40)}, overflow(8, 1e40), go_back},
+      {"the same overflow", {overflow(9, 1e40)}, overflow(9, 1e40), adopt},
+  });
+}
+
+TEST(Remedy, AJumpOfTheSolversOwnExcusesOnlyItsLike) {
+  const std::vector loss{own_jump(jump(-0.5), 10)};
+  const std::vector ignition{own_jump(jump(1e3), 1)};
+  const std::vector endless{own_jump(overflow(9, 1), 1)};
+  const std::vector<Setback> not_kept{{Setback::kUnbalanced, 100, 132}};
+  const auto later = [](double size) { return jump(size, unknown, 500); };
+  expect_table({
+      {"a like share", {}, later(0.1), excuse, launcher, exact, 0, loss},
+      {"a larger share", {}, later(0.2), go_back, launcher, exact, 0, loss},
+      {"lossy steps", {}, later(0.1), go_back, launcher, lossy, 0, loss},
+      {"an overflow", {}, overflow(500, 0), go_back, launcher, exact, 0, loss},
+      {"four times the new peak", {}, later(3), go_back, launcher, exact, 0, ignition},
+      {"another overflow", {}, overflow(500, 0), excuse, launcher, exact, 0, endless},
+      {"a jump after an overflow", {}, later(1), go_back, launcher, exact, 0, endless},
+      {"one that ended a lossy pass", {}, later(1e-9), go_back, launcher, exact, 0, not_kept},
+  });
+}
+
+TEST(Remedy, LossyStepsAreGivenUpOnlyIfAnotherTryWouldNotHelp) {
+  const std::vector unlike{jump(9, one_rank), jump(0.1, one_rank), jump(1e9, one_rank)};
+  const std::vector like{jump(1.2, one_rank), jump(0.8, one_rank), jump(1.1, one_rank)};
+  expect_table({
+      {"the same", {jump(1.005)}, jump(1), start_over, launcher, lossy},
+      {"a like one", {jump(1.1)}, jump(1), go_back, launcher, lossy},
+      {"four like ones", like, jump(1, one_rank), start_over, launcher, lossy},
+      {"a sick machine", unlike, jump(1, one_rank), go_back, launcher, lossy},
+      {"noise of any size", unlike, jump(1, many_ranks), start_over, launcher, lossy},
+      {"a doubt", {}, doubt(1, many_ranks), go_back, launcher, lossy},
+      {"a doubt with no launcher", {}, doubt(1, many_ranks), start_over, user, lossy},
+      {"loud noise", {doubt(2, many_ranks)}, doubt(1, many_ranks), start_over, launcher, lossy},
+      {"two small flips", {doubt(2, one_rank)}, doubt(1, one_rank), go_back, launcher, lossy},
+  });
+}
+
+TEST(Remedy, ARunWithNoCheckpointTakesThreeMorePasses) {
+  const std::vector three{jump(1, unknown, 0), jump(1, unknown, 200), jump(1, unknown, 300)};
+  const std::vector own{own_jump(three[0], 100)};
+  expect_table({
+      {"the first", {}, jump(1), second_pass, no_checkpoint},
+      {"the fourth", three, jump(1), give_up, no_checkpoint},
+      {"one was no damage", three, jump(1), second_pass, no_checkpoint, exact, 0, own},
+      {"a launcher counts for itself", three, jump(1), go_back},
+  });
+}
+
+TEST(Remedy, AChangeIsTheProgramsOnlyIfItComesAgain) {
+  const auto in_save = [](std::int64_t step) { return edit(step, 5, Setback::kChangedInSave); };
+  const std::vector saves_apart{edit(210, 210), edit(730, 730), edit(1230, 730)};
+  const std::vector counted{edit(70, 70), edit(120, 70), edit(170, 70)};
+  expect_table({
+      {"the first", {}, edit(9, 9), go_back},
+      {"no launcher", {}, flip(9, 3), refuse, user},
+      {"an edit again", {edit(9, 9)}, edit(9, 4), refuse},
+      {"a flip in the same step", {edit(9, 9)}, flip(9, 3), go_back},
+      {"another bit each time", {flip(9, 1), flip(9, 2), flip(9, 4)}, flip(9, 3), go_back},
+      {"the same bit twice", {flip(9, 3)}, flip(9, 3), go_back},
+      {"the same bit three times", {flip(9, 3), flip(9, 3)}, flip(9, 3), refuse},
+      {"the fourth, after saves", saves_apart, edit(1730, 730), go_back, launcher, exact, 1500},
+      {"the fourth with no save", saves_apart, edit(1730, 730), refuse},
+      {"a counter of its own", counted, edit(220, 70), refuse, launcher, exact, 200},
+      {"flips as regular", counted, flip(220, 3), go_back, launcher, exact, 200},
+      {"in a save", {}, in_save(9), go_back, user},
+      {"in that save again", {in_save(9)}, in_save(9), refuse, user},
+  });
+}
+
+TEST(Remedy, AnOverdraftStandsIfItComesAgain) {
+  const std::vector three{overdraft(100), overdraft(300), overdraft(500)};
+  expect_table({
+      {"the first", {}, overdraft(700), go_back, launcher, lossy},
+      {"no launcher", {}, overdraft(700), start_over, user, lossy},
+      {"again", {overdraft(690)}, overdraft(700), start_over, launcher, lossy},
+      {"the fourth, after a save", three, overdraft(700), go_back, launcher, lossy, 400},
+      {"the fourth with no save", three, overdraft(700), start_over, launcher, lossy},
+  });
+}
+
+TEST(Revisit, ATryReadsTheStepsThatTheLastOneDid) {
+  const std::vector once{jump(1), flip(50, 3)};
+  EXPECT_EQ(revisit_of(once, 50), Revisit::none);
+  EXPECT_EQ(revisit_of(once, 100), Revisit::edge);
+  EXPECT_EQ(revisit_of(once, 101), Revisit::inside);
+  EXPECT_EQ(revisit_of(once, 132), Revisit::edge);
+  EXPECT_EQ(revisit_of(once, 133), Revisit::none);
+  EXPECT_EQ(revisit_of(std::vector{jump(1), jump(2), jump(3)}, 101), Revisit::closely);
+  EXPECT_EQ(revisit_of(std::vector{overflow(9, 0)}, 9), Revisit::closely);
+}
+
+}  // namespace
+}  // namespace sbx::run

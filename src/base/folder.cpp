@@ -1,12 +1,74 @@
 #include "base/folder.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <system_error>
 
+#include "base/environment.hpp"
+
 namespace sbx::base {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path normal(const fs::path& path) {
+  return (fs::absolute(path) / "").lexically_normal().parent_path();
+}
+
+bool is_planted(const struct stat& entry, const struct stat& folder) {
+  const bool is_trusted =
+      entry.st_uid == geteuid() || entry.st_uid == 0 || entry.st_uid == folder.st_uid;
+  const bool is_a_groups = (entry.st_mode & S_IWOTH) == 0 && group_member(entry.st_gid) != 0;
+  return (folder.st_mode & S_IWOTH) != 0 && !is_trusted && !is_a_groups;
+}
+
+}  // namespace
+
+fs::path given_store() {
+  const fs::path store = environment_text("SBX_STORE");
+  return store.empty() ? store : normal(store);
+}
+
+std::string why_exposed(const fs::path& store) {
+  std::error_code unknown;
+  for (const fs::path& spelling : {normal(store), fs::weakly_canonical(store, unknown)}) {
+    for (fs::path path = spelling; path.has_relative_path(); path = path.parent_path()) {
+      struct stat entry {};
+      struct stat folder {};
+      if (lstat(path.c_str(), &entry) == 0 && stat(path.parent_path().c_str(), &folder) == 0 &&
+          is_planted(entry, folder)) {
+        return fmt::format(
+            "{} belongs to user {}, who could read or redirect the store {}; give the store "
+            "another place",
+            path.string(), entry.st_uid, store.string());
+      }
+    }
+  }
+  return "";
+}
+
+void make_folders(const fs::path& folder, const fs::path& store) {
+  const fs::path whole = normal(folder);
+  const fs::path top = store.empty() ? store : normal(store);
+  const bool is_private = !top.empty() && std::ranges::mismatch(top, whole).in1 == top.end();
+  if (!is_private) return void(fs::create_directories(folder));
+  for (fs::path path; const fs::path& name : whole) {
+    path /= name;
+    if (!fs::is_directory(path) && mkdir(path.c_str(), S_IRWXU) != 0) {
+      const int code = errno;
+      if (!fs::is_directory(path))
+        throw std::system_error(code, std::generic_category(), "cannot make " + path.string());
+    }
+    // Once it exists, nobody can take its name any more.
+    if (const std::string why = path == top ? why_exposed(top) : ""; !why.empty())
+      throw std::system_error(EPERM, std::generic_category(), why);
+  }
+}
 
 void sync_folder(const std::filesystem::path& folder) {
   const int descriptor = ::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);

@@ -1,12 +1,25 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 #include <system_error>
 
 namespace sbx::base {
 
 /// Makes the names in `folder` survive a power loss. Throws `std::system_error`.
 void sync_folder(const std::filesystem::path& folder);
+
+/// `SBX_STORE`, as an absolute path. Empty if it is not set.
+std::filesystem::path given_store();
+
+/// Why `store` cannot be trusted, or nothing: a folder or link on the way to it lies where anyone
+/// may write, such as /var/tmp, and belongs to a user who shares it with no group of ours.
+std::string why_exposed(const std::filesystem::path& store);
+
+/// Makes `folder` and those above it. If it lies in `store`, no other user can enter the new ones,
+/// and it fails if `store` is exposed. Throws `std::system_error`.
+void make_folders(const std::filesystem::path& folder,
+                  const std::filesystem::path& store = given_store());
 
 /// Whether the disk is full or has failed, so that another machine may do.
 inline bool is_disks_fault(std::error_code error) {

@@ -6,10 +6,13 @@
 #include <cstring>
 #include <utility>
 
+#include "base/assert.hpp"
+#include "base/serial.hpp"
 #include "comm/machines.hpp"
 #include "comm/sealed.hpp"
 #include "comm/tree_pass.hpp"
 #include "comm/wait.hpp"
+#include "pulse/carried_variables.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::comm {
@@ -27,7 +30,8 @@ namespace {
 
 /// A communicator has the users' tags, and then those of its collectives. MPI promises 32,768.
 constexpr int kUsersTags = 256;
-constexpr int kTagsEach = 512;
+constexpr int kTagsEach = Communicator::kFirstSpareTag;
+constexpr int kOwnersTags = kTagsEach + Communicator::kSpareTags;
 /// A long reduction goes in slices, since a rank has a buffer for each child.
 constexpr std::size_t kSliceBytes = 56 << 14;
 
@@ -118,6 +122,25 @@ void allow_sockets(int peers) {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+/// What the ranks tell each other as they first meet.
+struct Arrival {
+  Location location{};
+  std::uint64_t has_carried_variables = 0;
+};
+
+/// Gives ranks that have only the supervisor's copies of the variables those of a rank that has
+/// them from its launcher.
+void share_variables(const Communicator& comm, std::span<const Arrival> all) {
+  using Wire = base::Serial<base::Integers::fixed>;
+  const auto giver = std::ranges::find(all, 0U, &Arrival::has_carried_variables);
+  if (giver == all.end() || std::ranges::count(all, 1U, &Arrival::has_carried_variables) == 0)
+    return;
+  auto bytes = Wire::to_bytes(pulse::given_variables());
+  comm.broadcast(bytes, static_cast<int>(giver - all.begin()));
+  if (pulse::has_carried_variables())
+    pulse::take_given_variables(Wire::from_bytes<std::vector<pulse::Variable>>(bytes, "variables"));
+}
+
 }  // namespace
 
 Request start_sum(MPI_Comm comm, std::span<int> values) {
@@ -137,7 +160,7 @@ Communicator::Communicator(MPI_Comm parent) : shared_(make_shared_comm()) {
   check(MPI_Comm_size(get(), &size_), "MPI_Comm_size");
   allow_sockets(size_);
   reap_collectives();
-  shared_->tags_given = kTagsEach;
+  shared_->tags_given = kOwnersTags;
   const Known& known = known_of(parent);
   if (const auto above = known.own.lock()) shared_->machines = above->machines;
   shared_->trees = known.trees;
@@ -166,11 +189,13 @@ void Communicator::meet(MPI_Comm parent) {
                    })
       .wait();
   require_whole(greeting == kGreeting);
-  std::vector<Location> all(size_);
-  all[rank_] = own_location();
+  std::vector<Arrival> all(size_);
+  all[rank_] = {own_location(), pulse::has_carried_variables() ? 1U : 0U};
   start_reduction(shared_, get(), std::as_writable_bytes(std::span(all)), MPI_UINT8_T, MPI_BOR)
       .wait();
-  const std::vector<int>& machines = shared_->machines = number_machines(all);
+  std::vector<Location> locations(size_);
+  std::ranges::transform(all, locations.begin(), &Arrival::location);
+  const std::vector<int>& machines = shared_->machines = number_machines(locations);
   shared_->trees = std::make_shared<const Trees>(
       Trees{Tree::wide(machines, rank_), Tree::narrow(machines, rank_)});
   known_of(parent).trees = shared_->trees;
@@ -183,6 +208,7 @@ void Communicator::meet(MPI_Comm parent) {
     for (const int child : each->children()) requests.push_back(receive({}, child, tag));
   }
   for (Request& request : requests) request.wait();
+  share_variables(*this, all);
 }
 
 Communicator::Communicator(std::shared_ptr<SharedComm> shared, int first_tag)
@@ -205,7 +231,11 @@ Communicator Communicator::borrow(MPI_Comm parent) {
 
 const Tree& Communicator::tree() const { return shared_->trees->wide; }
 
-int Communicator::wire_tag(int tag) const { return tag == kPartingTag ? tag : first_tag_ + tag; }
+int Communicator::wire_tag(int tag) const {
+  if (tag == kPartingTag) return tag;
+  SBX_ASSERT(tag >= 0 && tag < (first_tag_ == 0 ? kOwnersTags : kTagsEach));
+  return first_tag_ + tag;
+}
 
 // The messages of one that was cut short may still come, so its tag must not be used again.
 template <class Work>

@@ -84,6 +84,10 @@ int job_size();
 /// reaches another: see shared_comm.hpp. Its tags are those below 256, and `kPartingTag`.
 class Communicator {
  public:
+  /// One that is not borrowed also has these tags, the first included.
+  static constexpr int kFirstSpareTag = 512;
+  static constexpr int kSpareTags = 4096;
+
   /// Collective.
   explicit Communicator(MPI_Comm parent);
   /// Collective, but it mostly sends nothing: it takes other tags on the duplicate that sbx has of

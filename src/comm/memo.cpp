@@ -9,6 +9,7 @@
 #include <iterator>
 
 #include "base/environment.hpp"
+#include "pulse/job_files.hpp"
 #include "pulse/page.hpp"
 
 namespace sbx::comm {
@@ -22,9 +23,8 @@ constexpr std::uint64_t kSlots = 64;
 /// A file has the bytes, and then their checksum with the key as its seed.
 class Memo {
  public:
-  Memo(const std::string& roll, std::string_view topic, std::uint64_t key) : key_(key) {
-    if (!roll.empty()) path_ = fmt::format("{}.memo-{}-{}", roll, topic, key % kSlots);
-  }
+  Memo(std::string_view topic, std::uint64_t key)
+      : file_(pulse::job_file(fmt::format(".memo-{}-{}", topic, key % kSlots))), key_(key) {}
 
   [[nodiscard]] std::optional<Bytes> read() const {
     std::ifstream file(path_, std::ios::binary);
@@ -50,7 +50,8 @@ class Memo {
   }
 
  private:
-  std::string path_;
+  base::PrivatePath file_;
+  std::string path_ = file_.get();
   std::uint64_t key_;
 };
 
@@ -63,7 +64,7 @@ std::optional<Bytes> recall_or_take(const Communicator& comm, std::string_view t
   std::array<std::uint64_t, 3> sums{digest, roll.empty() ? 0U : 1U, may_recall ? 0U : 1U};
   comm.start_all_reduce(std::span<std::uint64_t>(sums), MPI_SUM).wait();
   const auto [key, with_files, refusing] = sums;
-  const Memo memo(roll, topic, key);
+  const Memo memo(topic, key);
   const std::optional<Bytes> own = memo.read();
   const int holder = with_files == 0 || refusing > 0
                          ? comm.size()

@@ -60,7 +60,7 @@ Place apply_for_place(const NodeOptions& options, Successors known) {
   signals.async_wait([&](std::error_code cancelled, int /*number*/) { is_signalled = !cancelled; });
   std::optional<Network> network;
   StoreService service(
-      io, std::filesystem::absolute(options.store), {},
+      io, std::filesystem::absolute(options.store),
       {[&](MemberId to, const Message& message) { network->send(to, message); }, {}});
   const auto receive = [&](MemberId from, const Message& message) {
     if (const auto* ask = std::get_if<pulse::FileAsk>(&message)) service.receive(from, *ask);

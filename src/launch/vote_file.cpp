@@ -187,9 +187,15 @@ StoreVotes inspect_votes(const fs::path& store) {
 
 VoteFile::VoteFile(const fs::path& store) : unsynced_{store} {
   std::error_code error;
-  // A folder that may be written but not read cannot be synced.
-  if (fs::create_directories(store, error) && access((store / "..").c_str(), R_OK) == 0) {
-    unsynced_.push_back(store / "..");
+  if (const std::string why = base::why_exposed(store); !why.empty())
+    throw Error(Exit::bad_input, why);
+  try {
+    const bool is_new = !fs::exists(store);
+    base::make_folders(store, store);
+    // A folder that may be written but not read cannot be synced.
+    if (is_new && access((store / "..").c_str(), R_OK) == 0) unsynced_.push_back(store / "..");
+  } catch (const std::system_error& failure) {
+    error = failure.code();
   }
   if (!error) {
     file_ = Descriptor(open((store / kVoteFileName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));

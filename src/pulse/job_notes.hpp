@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "pulse/page.hpp"
+#include "pulse/job_files.hpp"
 
 namespace sbx::pulse {
 
@@ -29,9 +29,7 @@ inline std::vector<std::string> job_notes() {
 
 /// `note` has no spaces. Does nothing under another launcher than sbx's.
 inline void leave_job_note(const std::string& note) {
-  const std::string roll = base::environment_text(kRollVariable);
-  if (roll.empty() || std::ofstream(roll + kNotesSuffix, std::ios::app) << note + '\n'
-                                                                        << std::flush)
+  if (std::ofstream(job_file(kNotesSuffix).get(), std::ios::app) << note + '\n' << std::flush)
     return;
   if (const std::string folder = base::environment_text(kFolderVariable); !folder.empty())
     std::fputs((exit_line_start(folder).append(kNoteWords) + note + '\n').c_str(), stderr);

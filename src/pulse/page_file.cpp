@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "pulse/handover.hpp"
+#include "pulse/job_files.hpp"
 
 namespace sbx::pulse {
 namespace {
@@ -38,11 +39,12 @@ int with_room(int file) {
 
 }  // namespace
 
-Page* map_page(const std::string& folder) {
+Page* map_page() {
   const int link = connect_to_launcher();
   // In containers with process ids of their own, all ranks may have the same one.
   const bool has_own_ids = link >= 0 && peer_of(link).pid == 0;
-  std::string path = folder + "/" + (has_own_ids ? "contained-XXXXXX" : std::to_string(getpid()));
+  const auto place = start_file(has_own_ids ? "contained-XXXXXX" : std::to_string(getpid()));
+  std::string path = place.get();
   int file = with_room(has_own_ids ? mkostemp(path.data(), O_CLOEXEC)
                                    : open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (link >= 0) {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/environment.hpp"
+#include "base/private_path.hpp"
 #include "base/process.hpp"
 
 namespace sbx::pulse {
@@ -19,7 +20,7 @@ void show_waits_on_request(std::string file, std::chrono::duration<double> perio
   const auto initialized = reinterpret_cast<int (*)(int*)>(dlsym(RTLD_DEFAULT, "PMPI_Initialized"));
   if (set_yield == nullptr || initialized == nullptr) return;
   base::start_detached([=, file = std::move(file)] {
-    const auto is_asked = [&] { return access(file.c_str(), F_OK) == 0; };
+    const auto is_asked = [&] { return access(base::PrivatePath(file).c_str(), F_OK) == 0; };
     while (true) {
       std::this_thread::sleep_for(period);
       // MPI_Init sets the flag itself.

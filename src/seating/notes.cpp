@@ -10,6 +10,7 @@
 #include "base/background.hpp"
 #include "base/checksum.hpp"
 #include "base/environment.hpp"
+#include "base/folder.hpp"
 #include "base/serial.hpp"
 #include "comm/communicator.hpp"
 #include "pulse/pulse.hpp"
@@ -53,14 +54,15 @@ File read_file(const Path& path) try {
   return {};
 }
 
-void write_file(const Path& path, const File& file) {
+void write_file(const Path& path, const File& file) try {
   const Serial::Buffer bytes = Serial::to_bytes(file);
   const Path draft = path.string() + "." + std::to_string(std::random_device()());
-  std::error_code ignored;
-  std::filesystem::create_directories(path.parent_path(), ignored);
+  base::make_folders(path.parent_path());
   std::ofstream(draft, std::ios::binary)
       .write(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes));
-  std::filesystem::rename(draft, path, ignored);
+  std::filesystem::rename(draft, path);
+} catch (const std::system_error&) {
+  return;  // The next start only times the machines again.
 }
 
 }  // namespace

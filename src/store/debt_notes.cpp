@@ -145,7 +145,7 @@ void list_runs_elsewhere(const Path& store, const std::vector<NotedRun>& runs) t
         run.note.has_ended && !std::filesystem::exists(note_of(run.folder), ignored);
   }
   const Path draft = store / fmt::format("{}.draft", kListName);
-  std::filesystem::create_directories(store);
+  files->make_folder(store);
   std::filesystem::remove(draft);
   files->append(draft, to_bytes(all), true);
   files->rename(draft, store / kListName);

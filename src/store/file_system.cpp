@@ -57,6 +57,8 @@ std::int64_t nanoseconds(const timespec& time) {
 
 class PosixFileSystem final : public FileSystem {
  public:
+  explicit PosixFileSystem(Path store) : store_(std::move(store)) {}
+
   std::vector<std::string> list(const Path& folder) override {
     std::error_code error;
     const fs::directory_iterator entries(folder, error);
@@ -110,7 +112,7 @@ class PosixFileSystem final : public FileSystem {
     if (sync && ::fdatasync(file.get()) != 0) file.fail("sync");
   }
 
-  void make_folder(const Path& folder) override { fs::create_directories(folder); }
+  void make_folder(const Path& folder) override { base::make_folders(folder, store_); }
 
   void sync_folder(const Path& folder) override { base::sync_folder(folder); }
 
@@ -169,6 +171,9 @@ class PosixFileSystem final : public FileSystem {
     for (const auto& call : calls) running.push_back(std::async(call));
     for (auto& call : running) call.get();
   }
+
+ private:
+  Path store_;
 };
 
 }  // namespace
@@ -201,6 +206,10 @@ void await_writable(Path path) {
   if (child > 0) waitpid(child, nullptr, __WALL);
 }
 
-std::unique_ptr<FileSystem> posix_file_system() { return std::make_unique<PosixFileSystem>(); }
+std::unique_ptr<FileSystem> posix_file_system() { return posix_file_system(base::given_store()); }
+
+std::unique_ptr<FileSystem> posix_file_system(const Path& store) {
+  return std::make_unique<PosixFileSystem>(store);
+}
 
 }  // namespace sbx::checkpoint

@@ -86,6 +86,8 @@ Path normal_path(const Path& path);
 /// to a frozen disk keeps its process from ending, whereas one that waits here does not.
 void await_writable(Path path);
 
+/// The folders that it makes in `store` are closed to other users. The default is `SBX_STORE`.
+std::unique_ptr<FileSystem> posix_file_system(const Path& store);
 std::unique_ptr<FileSystem> posix_file_system();
 
 }  // namespace sbx::checkpoint

@@ -18,6 +18,7 @@
 #include "base/background.hpp"
 #include "base/checksum.hpp"
 #include "base/environment.hpp"
+#include "base/folder.hpp"
 #include "base/stopwatch.hpp"
 #include "comm/wait.hpp"
 
@@ -82,8 +83,8 @@ void keep_latest(const fs::path& folder, std::size_t count) {
 // It needs no sync, since the checksum shows a file that a power cut has torn.
 void write_file(const fs::path& file, std::uint64_t key, const Buffer& bytes, std::size_t most) {
   const fs::path folder = file.parent_path();
-  fs::create_directory(folder.parent_path());
-  fs::create_directory(folder);
+  if (!fs::exists(folder.parent_path().parent_path())) return;
+  base::make_folders(folder);
   if (fs::space(folder).available < kRoomOverSize * bytes.size()) return;
   const fs::path draft = fs::path(file) += fmt::format(".{:08x}", std::random_device()());
   const std::uint64_t checksum = base::checksum(bytes, key);

@@ -35,6 +35,11 @@ std::string read_copy(const std::string& path) {
   return {std::istreambuf_iterator<char>(file), {}};
 }
 
+/// An empty `suffix` gives an empty path.
+auto in_job(const std::string& suffix) {
+  return suffix.empty() ? sbx::base::PrivatePath("") : sbx::pulse::job_file(suffix);
+}
+
 /// A host that no launcher of sbx runs on has no place for it.
 void write_copy(const std::string& path, std::string_view text) {
   if (path.empty()) return;
@@ -160,11 +165,11 @@ RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
       digest_of(fmt::format("{}\n{}\n{}\n{}\n{}", variable("SBX_JOB"), fs::current_path().string(),
                             path.string(), out.string(), assignments));
   // The launcher keeps such files on this machine until the job ends.
-  if (const auto roll = variable("SBX_JOB_ROLL"); team.is_first_on_machine() && !roll.empty()) {
-    own_copy_ = roll + '-' + command;
+  if (team.is_first_on_machine() && !variable("SBX_JOB_ROLL").empty()) {
+    own_copy_ = '-' + command;
     if (team.is_root()) shared_copy_ = out / kSharedCopy;
   }
-  auto copy = read_copy(own_copy_);
+  auto copy = read_copy(in_job(own_copy_).get());
   if (team.max(copy.empty() ? 0 : 1) == 0) {
     copy = read_copy(shared_copy_);
     if (!copy.starts_with(command)) copy.clear();
@@ -216,7 +221,7 @@ RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
     hold_to_first_files(settings_.job_inputs);
   });
   copy = is_scripts ? std::string(kFinished) : head + packed;
-  write_copy(own_copy_, copy);
+  write_copy(in_job(own_copy_).get(), copy);
   if (!shared_copy_.empty()) to_share_ = std::move(copy);
 }
 
@@ -232,7 +237,7 @@ void RunFile::note_begun() const {
 }
 
 void RunFile::note_finished() const {
-  write_copy(own_copy_, kFinished);
+  write_copy(in_job(own_copy_).get(), kFinished);
   if (!shared_copy_.empty()) sbx::pulse::leave_job_note(note_of(command_, kFinished));
   std::error_code ignored;
   fs::remove(shared_copy_, ignored);

@@ -28,10 +28,10 @@ class RunFile {
 
  private:
   Settings settings_;
-  std::string own_copy_;          ///< Where the files are kept, on the first rank of each machine.
-  std::string shared_copy_;       ///< On the root.
-  std::string archived_copy_;     ///< On the root, since each machine may have its own `--out`.
-  std::string command_;           ///< A digest of the job's name and of the command.
+  std::string own_copy_;       ///< Its suffix as a job's file, on the first rank of each machine.
+  std::string shared_copy_;    ///< On the root.
+  std::string archived_copy_;  ///< On the root, since each machine may have its own `--out`.
+  std::string command_;        ///< A digest of the job's name and of the command.
   mutable std::string to_share_;  ///< The root's copy, until `note_begun`.
 };
 

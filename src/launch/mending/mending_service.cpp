@@ -13,7 +13,11 @@ constexpr int kMostJobs = 256;
 
 MendingService::MendingService(asio::io_context& io, const Settings& settings, MemberId self,
                                const std::filesystem::path& store, Send send)
-    : io_(io), send_(std::move(send)), mender_(settings, self, *this), rescue_(*files_, store) {}
+    : io_(io),
+      send_(std::move(send)),
+      mender_(settings, self, *this),
+      files_(checkpoint::posix_file_system(store)),
+      rescue_(*files_, store) {}
 
 template <class Work, class Then>
 void MendingService::on_disk(Work work, Then then) {

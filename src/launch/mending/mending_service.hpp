@@ -39,7 +39,7 @@ class MendingService final : Mender::Effects {
   asio::io_context& io_;
   Send send_;
   Mender mender_;
-  std::unique_ptr<checkpoint::FileSystem> files_ = checkpoint::posix_file_system();
+  std::unique_ptr<checkpoint::FileSystem> files_;
   checkpoint::Rescue rescue_;  ///< The disk thread's.
   std::atomic<int> jobs_ = 0;
   asio::thread_pool disk_thread_{1};

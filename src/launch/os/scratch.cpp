@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "base/checksum.hpp"
+#include "base/private_path.hpp"
 #include "launch/os/process.hpp"
 
 namespace sbx::launch {
@@ -14,13 +15,18 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void remove_entries(const fs::path& folder, const std::string& prefix,
-                    const std::string& spared = "/") {
+void empty_if_own(const fs::path& folder, const std::string& spared_prefix = "/") {
   std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator(folder, ignored)) {
-    const auto name = entry.path().filename().string();
-    if (name.starts_with(prefix) && !name.starts_with(spared)) fs::remove_all(entry, ignored);
+  const auto own = base::PrivatePath::into(folder);
+  for (const auto& entry : fs::directory_iterator(own.get(), ignored)) {
+    if (!entry.path().filename().native().starts_with(spared_prefix))
+      fs::remove_all(entry, ignored);
   }
+}
+
+void remove_if_own(const fs::path& folder) {
+  empty_if_own(folder);
+  rmdir(folder.c_str());
 }
 
 /// The janitor waits for the end of a pipe that only this process holds. It is outside our session
@@ -32,7 +38,7 @@ Descriptor hire_janitor(const fs::path& folder) {
   environment["FOLDER"] = folder;
   const pid_t starter = spawn(
       {.arguments = {"setsid", "--fork", "sh", "-c",
-                     R"(exec >&- 2>&-; cd /; read -r _; rm -rf "$FOLDER" || rm -rf "$FOLDER")"},
+                     R"(exec >&- 2>&-; cd /; read -r _; rm -rf "$FOLDER"* || rm -rf "$FOLDER"*)"},
        .environment = environment,
        .descriptors = {{STDIN_FILENO, lifeline.read_end.get()}},
        .death_signal = 0});
@@ -40,28 +46,34 @@ Descriptor hire_janitor(const fs::path& folder) {
   return std::move(lifeline.write_end);
 }
 
+fs::path make_new_folder(std::string name) {
+  name += "XXXXXX";
+  check(mkdtemp(name.data()) == nullptr ? -1 : 0, "make a folder in /dev/shm");
+  return name;
+}
+
 }  // namespace
 
 Scratch::Scratch(const std::string& owner) {
-  const fs::path parent = "/dev/shm";
+  const fs::path parent = fs::weakly_canonical("/dev/shm");
   const std::string prefix =
       fmt::format("sbx-{:016x}-", base::checksum(std::as_bytes(std::span(owner))));
-  remove_entries(parent, prefix);
-  std::string name = parent / (prefix + "XXXXXX");
-  check(mkdtemp(name.data()) == nullptr ? -1 : 0, "make a folder in /dev/shm");
-  path_ = name;
-  lifeline_ = hire_janitor(path_);
-}
-
-Scratch::~Scratch() {
   std::error_code ignored;
-  fs::remove_all(path_, ignored);
+  for (const auto& entry : fs::directory_iterator(parent, ignored)) {
+    if (entry.path().filename().native().starts_with(prefix)) remove_if_own(entry);
+  }
+  path_ = first_path_ = make_new_folder(parent / prefix);
+  lifeline_ = hire_janitor(first_path_);
 }
 
-fs::path Scratch::renew(const std::string& name) const {
-  mkdir(path_.c_str(), S_IRWXU);  // A cleaner of /dev/shm may have removed it.
-  remove_entries(path_, "", roll().filename());
-  fs::create_directories(path_ / name);
+Scratch::~Scratch() { remove_if_own(path_); }
+
+fs::path Scratch::renew(const std::string& name) {
+  // A cleaner of /dev/shm may have removed it, and another user may then have taken its name.
+  mkdir(path_.c_str(), S_IRWXU);
+  if (base::PrivatePath::into(path_).get().empty()) path_ = make_new_folder(first_path_);
+  empty_if_own(path_, roll().filename());
+  mkdir(base::PrivatePath(path_ / name).c_str(), S_IRWXU);
   return path_ / name;
 }
 

@@ -20,9 +20,11 @@ class Scratch {
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] std::filesystem::path roll() const { return path_ / "roll"; }
   /// Removes all that is in it but the names that start as the roll's, and makes an empty folder.
-  [[nodiscard]] std::filesystem::path renew(const std::string& name) const;
+  /// `path` changes if another user has taken its name.
+  [[nodiscard]] std::filesystem::path renew(const std::string& name);
 
  private:
+  std::filesystem::path first_path_;  ///< Each later one begins with it.
   std::filesystem::path path_;
   Descriptor lifeline_;
 };

@@ -56,9 +56,6 @@ bool takes_x_options(const std::vector<std::string>& command) {
 void forward_variables(Child& launcher, bool adds_x_options) {
   Environment& environment = launcher.environment;
   std::erase_if(environment, [](const auto& entry) { return pulse::carried_name(entry.first); });
-  // Open MPI 5 has a list of patterns, which forbids nothing.
-  std::string& patterns =
-      environment.try_emplace("PMIX_MCA_pmdl_ompi_include_envars", "OMPI_*").first->second;
   Environment copies;
   std::vector<std::string> options;
   for (const auto& [name, value] : environment) {
@@ -66,7 +63,6 @@ void forward_variables(Child& launcher, bool adds_x_options) {
     for (const std::string_view prefix : pulse::kCarrierPrefixes) {
       copies[std::string(prefix) + name] = value;
     }
-    patterns += "," + name;
     options.insert(options.end(), {"-x", name});
   }
   environment.merge(copies);

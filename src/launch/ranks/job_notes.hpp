@@ -17,9 +17,6 @@ namespace sbx::launch {
 /// A set that only grows, so nodes may hear a note in any order and any number of times.
 class JobNotes {
  public:
-  explicit JobNotes(const std::filesystem::path& roll)
-      : file_(roll.native() + pulse::kNotesSuffix) {}
-
   /// Returns whether any was new.
   bool add(std::span<const std::string> notes) {
     const std::size_t before = notes_.size();
@@ -31,12 +28,13 @@ class JobNotes {
   }
 
   /// Adds what the ranks on this host have left since the last call.
-  bool hear_ranks() {
+  bool hear_ranks(const std::filesystem::path& roll) {
+    const base::PrivatePath path(roll.native() + pulse::kNotesSuffix);
     std::error_code absent;
-    const auto size = std::filesystem::file_size(file_, absent);
+    const auto size = std::filesystem::file_size(path.get(), absent);
     if (absent || std::exchange(bytes_heard_, size) == size) return false;
     std::vector<std::string> lines;
-    std::ifstream file(file_);
+    std::ifstream file(path.get());
     for (std::string line; std::getline(file, line) && !file.eof();) lines.push_back(line);
     return add(lines);
   }
@@ -51,7 +49,6 @@ class JobNotes {
     return {notes_.end() - std::min(count, std::ssize(notes_)), notes_.end()};
   }
 
-  std::filesystem::path file_;
   std::uintmax_t bytes_heard_ = 0;
   std::vector<std::string> notes_;  ///< In the order of their arrival.
 };

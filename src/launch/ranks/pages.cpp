@@ -6,19 +6,26 @@
 
 #include <cstddef>
 
+#include "base/private_path.hpp"
 #include "launch/net/seal.hpp"
 #include "pulse/handover.hpp"
 
 namespace sbx::launch {
 
-std::string Pages::listen() {
+std::pair<std::string, Descriptor> listen_for_ranks(int type) {
   std::string name = "sbx-" + random_text();
   const sockaddr_un address = pulse::abstract_address(name);
-  listener_ = Descriptor(
-      check(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a socket"));
-  check(bind(listener_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
-        "name the socket for the ranks' pages");
-  check(::listen(listener_.get(), SOMAXCONN), "listen for the ranks' pages");
+  Descriptor listener(
+      check(socket(AF_UNIX, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a socket"));
+  check(bind(listener.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+        "name a socket for the ranks");
+  check(::listen(listener.get(), SOMAXCONN), "listen for the ranks");
+  return {std::move(name), std::move(listener)};
+}
+
+std::string Pages::listen() {
+  auto [name, listener] = listen_for_ranks(SOCK_SEQPACKET);
+  listener_ = std::move(listener);
   return name;
 }
 
@@ -32,7 +39,8 @@ void Pages::receive() {
     return true;
   };
   std::erase_if(links_, take_page);
-  while (listener_.get() >= 0) {
+  // Other users can keep the queue from emptying. One length of it has all who came before now.
+  for (int taken = 0; listener_.get() >= 0 && taken <= SOMAXCONN; ++taken) {
     Descriptor link(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (link.get() < 0) return;
     if (!take_page(link)) links_.push_back(std::move(link));
@@ -59,7 +67,8 @@ std::map<Pages::Id, Pages::Copy> Pages::read() {
     std::memcpy(static_cast<void*>(&copy.page), handed.memory.get(), sizeof copy.page);
   }
   std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator(folder_, ignored)) {
+  const auto folder = base::PrivatePath::into(folder_);
+  for (const auto& entry : std::filesystem::directory_iterator(folder.get(), ignored)) {
     const Descriptor file(open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
     struct stat status {};
     if (fstat(file.get(), &status) != 0) continue;

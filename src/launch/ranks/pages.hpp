@@ -14,6 +14,9 @@
 
 namespace sbx::launch {
 
+/// A new abstract socket of this type that listens, and its name. Any user can connect to it.
+std::pair<std::string, Descriptor> listen_for_ranks(int type);
+
 /// Finds the pages of this host's ranks: those that they hand over, and those in the folder.
 class Pages {
  public:

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/private_path.hpp"
 #include "launch/os/mpi_segments.hpp"
 #include "launch/os/process.hpp"
 #include "launch/os/touched_pages.hpp"
@@ -97,7 +98,8 @@ bool ProcessWatch::scan(const PulseSample& sample) {
 
 void ProcessWatch::ask_to_show_waits(bool asks) {
   if (std::exchange(has_asked_, asks) == asks) return;
-  asks ? mknod(request_file_.c_str(), S_IFREG | S_IRUSR, 0) : unlink(request_file_.c_str());
+  const base::PrivatePath file(request_file_);
+  asks ? mknod(file.c_str(), S_IFREG | S_IRUSR, 0) : unlink(file.c_str());
 }
 
 bool ProcessWatch::is_helper(pid_t pid) const {

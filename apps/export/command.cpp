@@ -48,6 +48,7 @@ struct Arguments : StoreArguments {
   std::optional<std::int64_t> frame;
   std::optional<double> dt_s;
   std::vector<double> spacing_m;
+  std::string axes;
 };
 
 /// A name's ending is never belied. One with no ending, such as a pipe's, takes any format that
@@ -120,32 +121,51 @@ class Output {
   std::int64_t end_ = 0;
 };
 
-/// One piece at a time, so the array need not fit in memory.
+/// `first` is the place of the frame's first value.
 template <class T>
-void write_frames(Output& output, series::Arrays& arrays, const Labels& labels) {
-  const StoredArray& array = labels.array;
+void write_box(Output& output, const Labels& labels, std::int64_t first, const Box& box,
+               std::span<const T> values) {
   const auto ordered = [&](const Index3& along) {
     return Index3{along[labels.order[0]], along[labels.order[1]], along[labels.order[2]]};
   };
-  const Index3 grid = ordered(array.grid);
-  std::int64_t first = 0;
-  for (const std::int64_t frame : array.frames) {
-    for (const Box& box : arrays.boxes(array.name, frame)) {
+  const Index3 grid = ordered(labels.array.grid);
+  const auto [origin, extent] = Box{ordered(box.origin), ordered(box.extent)};
+  const Index3 stride = ordered({box.extent[1] * box.extent[2], box.extent[2], 1});
+  std::vector<T> rows;  // They are neighbours in the file, from `place` on.
+  std::int64_t place = 0;
+  for (std::int64_t i = 0; i < extent[0]; ++i) {
+    for (std::int64_t j = 0; j < extent[1]; ++j) {
+      const auto node = first + ((origin[0] + i) * grid[1] + origin[1] + j) * grid[2] + origin[2];
+      if (node != place + std::ssize(rows)) {
+        output.write<T>(std::exchange(place, node), rows);
+        rows.clear();
+      }
+      for (std::int64_t k = 0; k < extent[2]; ++k)
+        rows.push_back(values[i * stride[0] + j * stride[1] + k * stride[2]]);
+    }
+  }
+  output.write<T>(place, rows);
+}
+
+/// One piece at a time, so the array need not fit in memory. A piece holds many frames, and is
+/// read once for all of them.
+template <class T>
+void write_frames(Output& output, series::Arrays& arrays, const Labels& labels) {
+  const StoredArray& array = labels.array;
+  for (auto first = array.frames.begin(); first != array.frames.end();) {
+    const std::vector<Box> boxes = arrays.boxes(array.name, *first);
+    const auto end = std::find_if(first, array.frames.end(), [&](std::int64_t frame) {
+      return arrays.boxes(array.name, frame) != boxes;
+    });
+    for (const Box& box : boxes) {
       std::vector<T> values(volume(box.extent));
-      arrays.read<T>(array.name, frame, box, values);
-      const auto [origin, extent] = Box{ordered(box.origin), ordered(box.extent)};
-      const Index3 stride = ordered({box.extent[1] * box.extent[2], box.extent[2], 1});
-      std::vector<T> row(extent[2]);
-      for (std::int64_t i = 0; i < extent[0]; ++i) {
-        for (std::int64_t j = 0; j < extent[1]; ++j) {
-          for (std::int64_t k = 0; k < extent[2]; ++k)
-            row[k] = values[i * stride[0] + j * stride[1] + k * stride[2]];
-          const auto node = ((origin[0] + i) * grid[1] + origin[1] + j) * grid[2] + origin[2];
-          output.write<T>(first + node, row);
-        }
+      for (auto frame = first; frame != end; ++frame) {
+        arrays.read<T>(array.name, *frame, box, values);
+        write_box<T>(output, labels, (frame - array.frames.begin()) * volume(array.grid), box,
+                     values);
       }
     }
-    first += volume(grid);
+    first = end;
   }
 }
 
@@ -155,6 +175,7 @@ Geometry geometry_of(const Catalog& catalog, const checkpoint::Manifest& manifes
   Geometry geometry;
   if (arguments.format != Format::npy) geometry = series::read_geometry(catalog, manifest);
   geometry.dt_s = arguments.dt_s.value_or(geometry.dt_s);
+  if (!arguments.axes.empty()) geometry.axes = arguments.axes;
   return geometry;
 }
 
@@ -380,11 +401,12 @@ void check_options(const Arguments& arguments) {
   if (std::error_code ignored; is_directory(arguments.out, ignored))
     throw Error(Exit::bad_input, arguments.out.string() + " is a folder; name a file in it");
   const std::string name = arguments.out.filename();
-  const auto is_odd = [](unsigned char each) { return each < ' ' || each == ':'; };
+  const auto is_odd = [](unsigned char each) { return each < ' ' || each == ':' || each == '|'; };
   if (arguments.format == Format::xdmf && (std::ranges::any_of(name, is_odd) || name[0] == ' ')) {
-    throw Error(Exit::bad_input,
-                "XDMF cannot refer to a file whose name has a colon or a control character, or "
-                "begins with a blank. Choose another name");
+    throw Error(
+        Exit::bad_input,
+        "XDMF cannot refer to a file whose name has a colon, a bar or a control character, or "
+        "begins with a blank. Choose another name");
   }
 }
 
@@ -404,6 +426,9 @@ Action define(CLI::App& app) {
       ->type_name("X,Y,Z")
       ->delimiter(',')
       ->allow_extra_args(false);
+  app.add_option("--axes", arguments->axes,
+                 "Likewise its axes' names, slowest first: zyx for a Fortran run of 0.7 or before")
+      ->check(CLI::IsMember({"xyz", "xzy", "yxz", "yzx", "zxy", "zyx"}));
   return [arguments] {
     arguments->format = format_of(*arguments);
     check_options(*arguments);

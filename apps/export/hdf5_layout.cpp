@@ -13,17 +13,6 @@
 namespace sbx::cli {
 namespace {
 
-/// Complex values are as h5py has them.
-H5::DataType type_of(const StoredArray& array) {
-  const std::size_t real_bytes = array.value_bytes / (array.is_complex ? 2 : 1);
-  const auto& real = real_bytes == 4 ? H5::PredType::NATIVE_FLOAT : H5::PredType::NATIVE_DOUBLE;
-  if (!array.is_complex) return real;
-  const H5::CompType pair(2 * real_bytes);
-  pair.insertMember("r", 0, real);
-  pair.insertMember("i", real_bytes, real);
-  return {pair.getId()};
-}
-
 template <class T>
 const H5::PredType& type_of(const T* /*numbers*/) {
   return std::floating_point<T> ? H5::PredType::NATIVE_DOUBLE : H5::PredType::NATIVE_INT64;
@@ -45,6 +34,19 @@ std::string free_name(const H5::H5File& file, std::string name) {
   std::ranges::replace(name, '/', '_');
   while (name.empty() || name == "." || file.nameExists(name)) name += '_';
   return name;
+}
+
+/// Complex values are as h5py has them. netCDF skips an array of a type that has no name in the
+/// file, so it gets one, which is not the array's.
+H5::DataType type_in(const H5::H5File& file, const StoredArray& array, const std::string& name) {
+  const std::size_t real_bytes = array.value_bytes / (array.is_complex ? 2 : 1);
+  const auto& real = real_bytes == 4 ? H5::PredType::NATIVE_FLOAT : H5::PredType::NATIVE_DOUBLE;
+  if (!array.is_complex) return real;
+  H5::CompType pair(2 * real_bytes);
+  pair.insertMember("r", 0, real);
+  pair.insertMember("i", real_bytes, real);
+  pair.commit(file, name == "complex" ? "complex_" : "complex");
+  return {pair.getId()};
 }
 
 H5::DataSet write(const H5::H5File& file, const std::string& name, const Coordinate& coordinate,
@@ -115,15 +117,20 @@ std::optional<std::int64_t> lay_out_hdf5(const std::filesystem::path& path, std:
   // Nobody else knows the draft, and many shared disks have no locks.
   const H5::FileAccPropList access;
   H5Pset_file_locking(access.getId(), false, true);
-  H5::H5File file(path, H5F_ACC_TRUNC, H5::FileCreatPropList::DEFAULT, access);
+  // netCDF then meets a type before the array that has it, whatever their names.
+  const H5::FileCreatPropList in_order;
+  check(
+      H5Pset_link_creation_order(in_order.getId(), H5P_CRT_ORDER_TRACKED | H5P_CRT_ORDER_INDEXED));
+  H5::H5File file(path, H5F_ACC_TRUNC, in_order, access);
   const H5::DSetCreatPropList contiguous;
   contiguous.setAllocTime(H5D_ALLOC_TIME_EARLY);
   contiguous.setFillTime(H5D_FILL_TIME_NEVER);
   const auto shape = labels.shape();
   const std::vector<hsize_t> sizes(shape.begin(), shape.end());
   const H5::DataSpace space(static_cast<int>(sizes.size()), sizes.data());
-  const auto values = file.createDataSet(free_name(file, std::move(name)), type_of(labels.array),
-                                         space, contiguous);
+  name = free_name(file, std::move(name));
+  const auto values =
+      file.createDataSet(name, type_in(file, labels.array, name), space, contiguous);
   write_labels(file, values, labels);
   if (with_views && sizes.size() == 4) write_views(file, values, sizes);
   file.flush(H5F_SCOPE_LOCAL);

@@ -181,6 +181,8 @@ contains
     code = c_fortran_check_text(c_text("checkpoint_fingerprint"), fingerprint, &
       len(fingerprint) - 1, longest_fingerprint)
     if (code == SBX_OK) code = c_fortran_create(comm, c, options%block_tolerance, run%handle)
+    ! An export needs the order of the axes, also of a program that describes nothing.
+    if (code == SBX_OK) call run%describe(status=code)
     call report(code, status)
   end subroutine
 

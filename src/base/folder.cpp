@@ -23,7 +23,8 @@ fs::path normal(const fs::path& path) {
 bool is_planted(const struct stat& entry, const struct stat& folder) {
   const bool is_trusted =
       entry.st_uid == geteuid() || entry.st_uid == 0 || entry.st_uid == folder.st_uid;
-  const bool is_a_groups = (entry.st_mode & S_IWOTH) == 0 && group_member(entry.st_gid) != 0;
+  const bool is_a_groups = (entry.st_mode & S_IWOTH) == 0 &&
+                           (entry.st_gid == getegid() || group_member(entry.st_gid) != 0);
   return (folder.st_mode & S_IWOTH) != 0 && !is_trusted && !is_a_groups;
 }
 

@@ -27,5 +27,23 @@ TEST(Lanes, AreUsedAgainWhilePlansComeAndGo) {
   }
 }
 
+TEST(Lanes, ShareNoTagWithACollectiveOrABorrower) {
+  const comm::Communicator comm(MPI_COMM_WORLD);
+  const int next = (comm.rank() + 1) % comm.size();
+  const int last = (comm.rank() + comm.size() - 1) % comm.size();
+  std::vector<int> lanes(kLanes);
+  std::iota(lanes.begin(), lanes.end(), 0);
+  std::vector<comm::Request> requests;
+  requests.reserve(kLanes);
+  for (const int& lane : lanes)
+    requests.push_back(comm.send(std::as_bytes(std::span(&lane, 1)), next, direct_tag(lane)));
+  for (int turn = 0; turn < 256; ++turn) ASSERT_EQ(comm.all_reduce(turn, MPI_MAX), turn);
+  for (int borrower = 0; borrower < 10; ++borrower)
+    ASSERT_EQ(comm::Communicator::borrow(comm.get()).all_reduce(1, MPI_SUM), comm.size());
+  for (const int lane : lanes)
+    ASSERT_EQ(comm.receive_all<int>(last, direct_tag(lane)).second, std::vector{lane});
+  for (comm::Request& request : requests) request.wait();
+}
+
 }  // namespace
 }  // namespace sbx::exchange

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from tests.launch.nodes import SOLVER, sbx, step
+from tests.launch.test_launch_hidden_pages import RUN_FILE
 from tests.launch.test_launch_supervise import MPIRUN
 from tests.support.mpirun import BUILD, PYTHON, needs_open_mpi
 
@@ -80,7 +81,30 @@ def test_a_variable_that_a_script_unsets_stays_unset(tmp_path: Path) -> None:
     assert (result.returncode, result.stdout) == (0, "||\n" * 2)
 
 
+@pytest.mark.parametrize("change, seen", [
+    ("export SBX_STORE=$SBX_STORE/shot", "stores/shot"), ("unset SBX_STORE", "out")])
+def test_all_hosts_follow_a_script_that_changes_a_variable(tmp_path: Path, change: str,
+                                                           seen: str) -> None:
+    (tmp_path / "run.toml").write_text(RUN_FILE)
+    hosts = [str(word).replace("elsewhere:2", "localhost:1,elsewhere:1")
+             for word in elsewhere(tmp_path)]
+    job = script(tmp_path / "job", f"cd {tmp_path}; {change};", *hosts,
+                 BUILD / "bin/sbx-wave run.toml --out out",
+                 "--set steps=4 --set checkpoint_copies=1")
+    result = sbx("supervise", "--max-failures", 1, "--", job,
+                 env={"SBX_STORE": str(tmp_path / "stores")})
+    assert result.returncode == 0, result.stderr
+    pieces = [piece for piece in tmp_path.rglob("*.piece") if "archive" not in piece.parts]
+    assert pieces and all(tmp_path / seen in piece.parents for piece in pieces)
+
+
+def test_open_mpi_5s_list_of_variables_is_left_to_its_files() -> None:
+    show = 'echo "${PMIX_MCA_pmdl_ompi_include_envars-unset}"'
+    assert sbx("supervise", "--without-libsbx", "--", "sh", "-c", show).stdout == "unset\n"
+
+
 @pytest.mark.parametrize("line", ["btl_tcp_if_exclude = docker0",
+                                  "opal_btl_tcp_if_exclude = docker0",
                                   "--mca btl_tcp_if_exclude 172.17.0.0/16"])
 @pytest.mark.parametrize("place", ["home", "named"])
 def test_a_file_may_exclude_an_interface(tmp_path: Path, line: str, place: str) -> None:

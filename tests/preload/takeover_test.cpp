@@ -354,6 +354,41 @@ TEST_F(Takeover, IndicesThatFollowTheStateArriveWholeBesideALossyField) {
   }
 }
 
+/// Every 40th value is an index, and the one before it may be the centre of that cell.
+template <class T>
+double wrong_indices_beside(double amplitude, bool has_centres, int state) {
+  const auto value = [&](int sender, int receiver, int i) {
+    const int index = 1 + (i / 40 * 131 + sender + state) % 6300;
+    if (i % 40 == 0 && has_centres) return static_cast<T>(index + 0.5);
+    return static_cast<T>(i % 40 == 1 ? index : amplitude * value_at(sender, receiver, i, state));
+  };
+  std::vector<T> from(std::int64_t{kCount} * size_of());
+  std::vector<T> to(from.size());
+  for (int i = 0; i < std::ssize(from); ++i) from[i] = value(rank_in(), i / kCount, i % kCount);
+  MPI_Datatype type = sizeof(T) == sizeof(float) ? MPI_FLOAT : MPI_DOUBLE;
+  MPI_Alltoall(from.data(), kCount, type, to.data(), kCount, type, MPI_COMM_WORLD);
+  double wrong = 0;
+  for (int i = 0; i < std::ssize(to); ++i)
+    wrong += i % kCount % 40 == 1 && to[i] != value(i / kCount, rank_in(), i % kCount);
+  return sum_over_ranks(wrong);
+}
+
+TEST_F(Takeover, SmallIndicesArriveWholeWhateverTheFieldBesideThem) {
+  for (const double amplitude : {1.0, 4e3, 0x1p17, 0x1p23, 0x1p30}) {
+    Exchanger fresh(MPI_COMM_WORLD, {.compress = Compress::always});
+    for (int state = 0; state < 6; ++state) {
+      fresh.step([&] {
+        EXPECT_EQ(wrong_indices_beside<float>(amplitude, state % 2 == 0, state), 0) << amplitude;
+        EXPECT_EQ(wrong_indices_beside<double>(amplitude, state % 2 == 0, state), 0) << amplitude;
+      });
+      for (const Use use : fresh.uses()) allow(fresh, use, kNoise * amplitude);
+    }
+    fresh.finish();
+    const auto traffic = fresh.take_traffic();
+    EXPECT_LT(traffic.bytes_sent, 0.8 * traffic.bytes_raw + 1) << amplitude;
+  }
+}
+
 TEST_F(Takeover, AFieldSoLargeThatItsValuesAreWholeShrinksAsASmallOneDoes) {
   const auto bytes_at = [](double amplitude) {
     Exchanger fresh(MPI_COMM_WORLD, {.compress = Compress::always});

@@ -1,4 +1,4 @@
-! Saves a field that is x + 10 y + 100 z in metres, and describes it. Usage: fortran_geometry OUT
+! Saves a field that is x + 10 y + 100 z in metres, and describes it. Usage: fortran_geometry OUT [bare]
 program fortran_geometry
   use mpi_f08
   use sbx
@@ -19,7 +19,8 @@ program fortran_geometry
   call run%protect_field("u", u, shape(u), sbx_box([1, 1, 1], shape(u)))
   call run%describe(receivers_m=reshape([1d0, 2d0], [2, 1]), status=status)
   if (status == 0) error stop "a receiver with two coordinates was taken"
-  call run%describe(grid=shape(u), spacing_m=spacing, origin_m=origin, dt_s=0.5d0, &
+  if (command_argument_count() == 1) call run%describe(grid=shape(u), spacing_m=spacing, &
+    origin_m=origin, dt_s=0.5d0, &
     receivers_m=reshape([1d0, 2d0, 3d0], [3, 1]), source_m=[4d0, 6d0, 0d0])
   call run%no_inputs()
   call run%no_test_steps()

@@ -193,6 +193,45 @@ def test_fortran_describes_its_arrays_in_its_own_order(tmp_path: Path) -> None:
     assert (traces.x, traces.y, traces.z, traces.source_y_m) == (1, 2, 3, 6)
 
 
+def test_fortran_keeps_its_order_with_no_description(tmp_path: Path) -> None:
+    mpirun([BUILD / "test-bin/fortran_geometry", tmp_path, "bare"], (1,))
+    u = labelled(tmp_path, "u", "--spacing=1,2,3")
+    assert (u - u[0, 0, 0] == u.x + 10 * u.y + 100 * u.z).all()
+
+
+def test_the_axes_may_be_named_afterwards(out: Path) -> None:
+    layer = labelled(out, "layer", "--axes=zyx", "--spacing=1,2,3")
+    assert layer.dims == ("z", "y", "x") and (layer.z[-1], layer.x[-1]) == (15, 1)
+
+
+@pytest.mark.parametrize("ending", ["nc", "h5"])
+def test_xarray_finds_a_complex_array(out: Path, tmp_path: Path, ending: str) -> None:
+    export(out, tmp_path / f"a.{ending}", "--item=pairs")
+    pairs = xarray.load_dataset(tmp_path / f"a.{ending}")["pairs"]
+    assert pairs.dims == ("x", "y", "z") and (pairs.values.view("c8") == START).all()
+
+
+@pytest.mark.parametrize("gap_m, remark", [(2e-3, False), (2e-4, False), (3e-5, True)])
+def test_segy_keeps_close_receivers_apart_or_says_so(tmp_path: Path, gap_m: float,
+                                                     remark: bool) -> None:
+    solve(tmp_path / "out", 2, f"dict(receivers_m=[(1, 0, 0), (1 + {gap_m}, 0, 0)])")
+    assert ("coordinates" in export(tmp_path / "out", tmp_path / "a.sgy")) == remark
+    with segyio.open(tmp_path / "a.sgy", ignore_geometry=True) as file:
+        x_m = file.attributes(81)[:] / -file.attributes(71)[:]
+    assert remark or x_m[1] - x_m[0] == pytest.approx(gap_m)
+
+
+def test_an_export_reads_each_piece_once(tmp_path: Path) -> None:
+    solve(tmp_path / "out", 400)
+    stored = sum(file.stat().st_size for file in (tmp_path / "out").rglob("*") if file.is_file())
+    # A shell's counts include those of the children that it has waited for.
+    counts = run(["sh", "-c", '"$@" >/dev/null && cat /proc/$$/io', "sh", BUILD / "bin/sbx",
+                  "export", tmp_path / "out", "--item", ODD_NAME, "--out", tmp_path / "a.npy"])
+    calls = dict(line.split(": ") for line in counts.stdout.splitlines())
+    assert np.load(tmp_path / "a.npy").shape == (200, 6, 5, 4)
+    assert int(calls["rchar"]) < 3 * stored + 200_000 and int(calls["syscw"]) < 2 * 200 + 50
+
+
 def test_the_export_of_sbx_wave_has_the_traces_of_its_own_gather(tmp_path: Path) -> None:
     out = tmp_path / "out"
     keys = solver.small_shot(checkpoint_every_steps=40, checkpoint_copies=1)

@@ -19,9 +19,13 @@ struct Streak {
 
 struct Census {
   std::vector<Streak> streaks;
+  /// From this size on, over one value in 512 is whole by chance, since its type has no more
+  /// digits.
+  std::int64_t least_large = 0;
   /// Values that end in .5, or that are too large to count by. A field whose values are whole by
-  /// chance, since their type has no more digits, has these too.
+  /// chance has these too.
   std::int64_t coarse_values = 0;
+  std::int64_t large_coarse_values = 0;
 };
 
 template <class T>
@@ -39,7 +43,8 @@ Census take_census(const T* array, const Block& block) {
   };
   const std::int64_t length = block.extent[2];
   const std::int64_t stride = block.stride[2];
-  Census census;
+  constexpr T kLarge = kNoFraction / 512;
+  Census census{.streaks = {}, .least_large = static_cast<std::int64_t>(kLarge)};
   for (std::int64_t row = 0; row < block.extent[0] * block.extent[1]; ++row) {
     const T* values = row_of(array, block, row);
     int has_any = 0;
@@ -48,6 +53,7 @@ Census take_census(const T* array, const Block& block) {
       const T size = std::abs(values[i * stride]);
       if (size > 2 * kNoFraction || is_whole(size) == 0) {
         census.coarse_values += is_whole(2 * size);
+        census.large_coarse_values += is_whole(2 * size) & (size >= kLarge);
         continue;
       }
       const Streak next{row * length + i, 1, static_cast<std::int64_t>(values[i * stride])};
@@ -61,20 +67,26 @@ Census take_census(const T* array, const Block& block) {
   return census;
 }
 
-/// A few cost next to nothing, whatever they are. More are kept unless chance explains them.
+/// Small whole numbers are always kept, and so are a few of any kind. Many large ones, or many
+/// zeros, are kept unless chance explains them.
 std::vector<Streak> worth_keeping(Census census, std::int64_t values, Padding padding) {
-  constexpr std::int64_t kMostByChance = 64;  // For each coarse value.
+  constexpr std::int64_t kMostByChance = 64;  // For each large coarse value.
   const std::int64_t few = 16 + values / 1024;
+  const auto is_large = [&](const Streak& streak) {
+    return std::abs(streak.value) >= census.least_large;
+  };
+  const auto is_zero = [](const Streak& streak) { return streak.value == 0; };
+  const std::int64_t large = std::ranges::count_if(census.streaks, is_large);
   std::int64_t zeros = 0;
   std::int64_t others = 0;
   for (const auto& [first, length, value] : census.streaks) {
     if (value != 0) ++others;
     if (value == 0) zeros += padding == Padding::stays_zero ? 1 : length;
   }
-  const bool are_many = others > few;
-  if (are_many && others <= kMostByChance * census.coarse_values) return {};
-  if (!are_many && zeros > few)
-    std::erase_if(census.streaks, [](const Streak& streak) { return streak.value == 0; });
+  const bool is_loud_field = large > few && large <= kMostByChance * census.large_coarse_values;
+  if (is_loud_field) std::erase_if(census.streaks, is_large);
+  const bool has_many_indices = !is_loud_field && others > few + 2 * census.coarse_values;
+  if (!has_many_indices && zeros > few) std::erase_if(census.streaks, is_zero);
   return std::move(census.streaks);
 }
 

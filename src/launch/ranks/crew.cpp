@@ -1,5 +1,7 @@
 #include "launch/ranks/crew.hpp"
 
+#include <algorithm>
+#include <array>
 #include <asio/local/connect_pair.hpp>
 #include <asio/local/stream_protocol.hpp>
 
@@ -14,8 +16,21 @@ Environment open_mpi_environment(const Interface& interface, const std::string& 
   std::erase_if(environment, [](const auto& entry) {
     return entry.first.starts_with("PMIX_") && !entry.first.starts_with("PMIX_MCA_");
   });
+  // A parameter may be named with its project in front, and some have a synonym.
   const auto is_set = [&](const std::string& name) {
-    return set_in_files.contains(name) || environment.contains("OMPI_MCA_" + name);
+    static const std::multimap<std::string, std::string> kSynonyms{
+        {"btl_vader_backing_directory", "btl_sm_backing_directory"},
+        {"opal_event_include", "event_external_include"},
+        {"opal_event_include", "event_libevent2022_event_include"}};
+    std::vector<std::string> names{name};
+    for (auto [other, end] = kSynonyms.equal_range(name); other != end; ++other)
+      names.push_back(other->second);
+    return std::ranges::any_of(names, [&](const std::string& each) {
+      return std::ranges::any_of(
+          std::array{each, "opal_" + each, "ompi_" + each}, [&](const auto& spelling) {
+            return set_in_files.contains(spelling) || environment.contains("OMPI_MCA_" + spelling);
+          });
+    });
   };
   Environment defaults{
       {"btl_vader_backing_directory", folder},

@@ -8,7 +8,7 @@ that read its decay from one ended at 1.0 in place of 0.606. Open MPI also took 
 | Option | Verdict |
 | --- | --- |
 | Read the user's list, and extend it | A script around `mpirun` hides `--tune`, so the wrong answer would stay for those |
-| PMIx's `pmdl_ompi_include_envars` | Tried: 4.1.4 ignores it. It stays for Open MPI 5 |
+| PMIx's `pmdl_ompi_include_envars` | Tried: 4.1.4 ignores it, and under Open MPI 5 it overrode the user's files |
 | A parameter file of sbx's own, with `-x` lines | Not tried. It has to replace the list of files, and still clashes with `mca_base_env_list` |
 | `orte_fork_agent` or `orte_launch_agent` set to `env A=b` | Not tried. They override another of the user's settings, and cannot quote a value |
 | Copies named `OMPI_SBX_X` and `SLURM_SBX_X`, which libsbx restores as it loads | Chosen. It touches no setting, and works whatever stands around the launcher |

@@ -23,6 +23,7 @@
 #include "series/steps.hpp"
 #include "series/stored_traces.hpp"
 #include "xdmf.hpp"
+#include file.hpp
 
 namespace sbx::cli {
 namespace {
@@ -317,7 +318,11 @@ struct Draft {
   }
 
   void deliver() const {
-    if (!is_stream) return rename(path, out);
+    if (!is_stream) {
+      // A disk may refuse the bytes only as they leave memory.
+      wave::File::reopen(path).sync();
+      return rename(path, out);
+    }
     std::ifstream from(path, std::ios::binary);
     remove(path);  // A reader that goes away kills this process.
     std::ofstream to(out, std::ios::binary);

@@ -11,7 +11,7 @@ import pytest
 from tests.launch.nodes import SOLVER, Nodes, sbx, scratch_of, starts, wait_for_steps
 from tests.launch.test_launch_hidden_pages import RUN_FILE, WAVE
 from tests.launch.test_launch_supervise import MPIRUN
-from tests.support.mpirun import needs_open_mpi
+from tests.support.mpirun import PYTHON, needs_open_mpi
 
 pytestmark = [needs_open_mpi, pytest.mark.skipif(os.geteuid() != 0, reason="it needs root")]
 OTHER = 41501
@@ -122,3 +122,15 @@ def test_a_groups_folder_may_hold_a_store(tmp_path: Path) -> None:
     os.chown(project, OTHER, os.getegid())
     result = sbx(*SUPERVISE, *SHORT, env={"SBX_STORE": str(project / "store")})
     assert result.returncode == 0, result.stderr
+
+
+def test_the_stores_socket_outlasts_the_folder(tmp_path: Path) -> None:
+    ask = ("import os, shutil, socket, struct\n"
+           "shutil.rmtree(os.path.dirname(os.environ['SBX_JOB_ROLL']))\n"
+           "line = socket.socket(socket.AF_UNIX)\n"
+           "line.connect(('\\0' + os.environ['SBX_FILES_SOCKET']).ljust(108, '\\0'))\n"
+           "question = bytes(37)\n"
+           "line.send(struct.pack('I', len(question)) + question)\n"
+           "print(len(line.recv(4)))")
+    result = sbx("run", "--machines=1", "--ranks=1", "--store", tmp_path, "--", PYTHON, "-c", ask)
+    assert result.stdout == "4\n", result.stderr

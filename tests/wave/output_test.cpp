@@ -176,7 +176,7 @@ TEST(SegySampling, ResamplesStepsThatDoNot) {
     for (int n = 0; n < steps; ++n)
       trace[n] = std::sin(0.1 * (n + (sampling.starts_at_rest ? 1 : 0)));
     const auto samples = sampling.resample(trace);
-    for (std::size_t n = 20; n + 20 < samples.size(); ++n) {
+    for (std::size_t n = 0; n < samples.size(); ++n) {
       ASSERT_NEAR(samples[n], std::sin(0.1 * n * sampling.interval_us * 1e-6 / dt_s), 2e-3) << dt_s;
     }
   }

@@ -267,6 +267,24 @@ def test_a_snapshot_too_large_for_one_file_is_written_in_parts(tmp_path: Path) -
         assert [part["machine"] for part in listed["parts"]] == writers
 
 
+def test_each_folder_of_parts_lies_beside_its_list(tmp_path: Path) -> None:
+    run = write_run(tmp_path, small_shot(snapshot_file_limit_gb=1e-5, **SAVING))
+    out = tmp_path / "out"
+
+    def values(folder: Path) -> dict[str, bytes]:
+        named = [part["file"] for file in folder.glob("state_*.json")
+                 for part in json.loads(file.read_text())["parts"]]
+        assert {folder / name for name in named} == {*folder.glob("*.parts/*")}
+        return {name: (folder / name).read_bytes() for name in named}
+
+    solve(run, out, [1, 1], compress="always")
+    lossy = values(out)
+    (out / "state_50.cut-off.parts").mkdir()
+    (out / "state_50.cut-off.parts/0.npy").touch()
+    solve(run, out, [1, 1], compress="off")
+    assert len(lossy) == len(values(out)) == 6 and values(out / "superseded") == lossy
+
+
 @pytest.mark.parametrize("limit_gb", [1, 1e-5], ids=["whole", "in_parts"])
 def test_only_results_that_are_missing_or_changed_are_written_again(tmp_path: Path,
                                                                     limit_gb: float) -> None:

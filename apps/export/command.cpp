@@ -15,6 +15,7 @@
 #include "base/npy_header.hpp"
 #include "cli/checkpoint_report.hpp"
 #include "cli/command.hpp"
+#include "file.hpp"
 #include "hdf5_layout.hpp"
 #include "labels.hpp"
 #include "output/segy_traces.hpp"
@@ -23,7 +24,6 @@
 #include "series/steps.hpp"
 #include "series/stored_traces.hpp"
 #include "xdmf.hpp"
-#include file.hpp
 
 namespace sbx::cli {
 namespace {

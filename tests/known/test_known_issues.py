@@ -24,6 +24,7 @@ def run(name: str) -> tuple[int, str]:
     """Returns the script's exit code and its last line."""
     limited = ["timeout", "--foreground", "--signal=INT", f"--kill-after={GRACE_S}", str(LIMIT_S)]
     with tempfile.TemporaryDirectory() as scratch:
+        os.chmod(scratch, 0o755)  # Some scripts run their job as an ordinary user.
         environment = {"PYTHONPATH": str(HERE / "support"), "PYTHONDONTWRITEBYTECODE": "1",
                        "TMPDIR": scratch}
         done = subprocess.run([*ISOLATED, *limited, sys.executable, SCRIPTS[name]],

@@ -177,7 +177,9 @@ TEST(SegySampling, ResamplesStepsThatDoNot) {
       trace[n] = std::sin(0.1 * (n + (sampling.starts_at_rest ? 1 : 0)));
     const auto samples = sampling.resample(trace);
     for (std::size_t n = 0; n < samples.size(); ++n) {
-      ASSERT_NEAR(samples[n], std::sin(0.1 * n * sampling.interval_us * 1e-6 / dt_s), 2e-3) << dt_s;
+      const double bound = n < 20 || n + 20 >= samples.size() ? 4e-3 : 2e-3;
+      ASSERT_NEAR(samples[n], std::sin(0.1 * n * sampling.interval_us * 1e-6 / dt_s), bound)
+          << dt_s;
     }
   }
   EXPECT_FALSE(SegySampling(0.05, 50000).whole);

@@ -8,13 +8,17 @@
 #include "cli/command.hpp"
 #include "cli/logged_saves.hpp"
 #include "series/steps.hpp"
+#include "store/run_archive.hpp"
 #include "store/store_finder.hpp"
 
 namespace sbx::cli {
 namespace {
 
+using checkpoint::ArchiveState;
 using checkpoint::Catalog;
+using checkpoint::HeldRun;
 using checkpoint::Manifest;
+using checkpoint::Path;
 using checkpoint::PieceSet;
 
 constexpr const char* kNotSavedYet = "no checkpoint has been saved yet";
@@ -101,17 +105,46 @@ std::vector<Json> needed_of(const Json& checkpoints) {
   return needed;
 }
 
+/// For a run of which no archive was found: the one that its last start has named, if that lies in
+/// the `searched` places and would not let a job end with 0.
+Path find_lost_archive(const Catalog& catalog, const std::vector<Path>& searched) {
+  if (catalog.has_archive()) return {};
+  const auto files = checkpoint::posix_file_system();
+  std::optional<HeldRun> last;
+  for (const Path& root : catalog.machines()) {
+    auto held = held_run(checkpoint::Store(*files, root), series::stage_reader());
+    const auto age = [](const HeldRun& one) {
+      return std::tuple(one.writer, one.id, one.has_ended());
+    };
+    if (held && (!last || age(*held) > age(*last))) last = std::move(held);
+  }
+  if (!last || last->archive().empty()) return {};
+  std::error_code ignored;
+  const Path archive = weakly_canonical(last->archive(), ignored);
+  const auto has_it = [&](const Path& path) {
+    const Path folder = canonical(path);
+    return std::ranges::mismatch(folder, archive).in1 == folder.end();
+  };
+  if (std::ranges::none_of(searched, has_it)) return {};
+  const ArchiveState state =
+      look_at_archive(*files, *last, checkpoint::Mending::nothing, {.enough_bytes = 0});
+  return state.kind <= ArchiveState::Kind::moved ? Path() : archive;
+}
+
 /// It must have its best checkpoint whole, and nothing older than it was last given.
-std::string fault_of_archive(const checkpoint::StoredRun& run, const Catalog& catalog,
-                             const Json& checkpoints, const LoggedSaves& logged, bool is_one_step) {
+std::string fault_of_archive(const Path& lost, const Catalog& catalog, const Json& checkpoints,
+                             const LoggedSaves& logged, bool is_one_step) {
   Json archived = Json::array();
   std::copy_if(checkpoints.begin(), checkpoints.end(), std::back_inserter(archived),
                [](const Json& one) { return one["archived"].get<bool>(); });
   for (const Json& one : needed_of(archived)) {
     if (!one["missing_in_archive"].empty()) return "the archive lacks files";
   }
-  if (!run.lost_archive.empty() && logged.archived_step)
-    return fmt::format("its archive is gone from {}", run.lost_archive.string());
+  if (!lost.empty()) {
+    return fmt::format(fmt::runtime(logged.archived_step ? "its archive is gone from {}"
+                                                         : "it was never archived in {}"),
+                       lost.string());
+  }
   if (archived.empty() && catalog.machines().empty()) return "no readable manifest";
   if (is_one_step || !catalog.has_archive()) return "";
   if (archived.empty()) return "the archive has no checkpoint";
@@ -155,9 +188,9 @@ std::string fault_of_machines(const Catalog& catalog, const Json& checkpoints,
 }
 
 /// Why the run fails, or nothing. Any damage counts.
-std::string fault_of(const checkpoint::StoredRun& run, const Catalog& catalog,
-                     const Json& checkpoints, const LoggedSaves& logged,
-                     const std::optional<Share>& share, bool is_one_step) {
+std::string fault_of(const Path& lost_archive, const Catalog& catalog, const Json& checkpoints,
+                     const LoggedSaves& logged, const std::optional<Share>& share,
+                     bool is_one_step) {
   const bool is_unsaved = (logged.has_started && !logged.has_saved) || catalog.is_unused();
   if (checkpoints.empty()) return is_unsaved ? kNotSavedYet : "no checkpoint";
   if (!catalog.damaged_records().empty() ||
@@ -165,7 +198,7 @@ std::string fault_of(const checkpoint::StoredRun& run, const Catalog& catalog,
                   [](auto& one) { return !one["damaged"].empty(); })) {
     return "files are damaged";
   }
-  std::string fault = fault_of_archive(run, catalog, checkpoints, logged, is_one_step);
+  std::string fault = fault_of_archive(lost_archive, catalog, checkpoints, logged, is_one_step);
   if (!fault.empty() || catalog.machines().empty()) return fault;
   return fault_of_machines(catalog, checkpoints, share, is_one_step);
 }
@@ -198,8 +231,8 @@ void print_one(const Json& checkpoint) {
 }
 
 /// Whether all that the user named is this machine's store.
-bool is_named_alone(const StoreArguments& arguments, const checkpoint::Path& store) {
-  const checkpoint::Path named = canonical(arguments.paths.front());
+bool is_named_alone(const StoreArguments& arguments, const Path& store) {
+  const Path named = canonical(arguments.paths.front());
   return arguments.paths.size() == 1 &&
          (store == named ||
           store.parent_path() == weakly_canonical(named / checkpoint::kRunsFolder));
@@ -215,9 +248,9 @@ Json verify_run(const StoreArguments& arguments, const checkpoint::StoredRun& ru
   for (const auto* checkpoint : series::select(catalog, arguments.step)) {
     checkpoints.push_back(verify_one(catalog, *checkpoint, logged, share));
   }
-  std::string fault =
-      fault_of(run, catalog, checkpoints, logged, share, arguments.step.has_value());
-  for (const checkpoint::Path& backup : run.backups) {
+  std::string fault = fault_of(find_lost_archive(catalog, arguments.paths), catalog, checkpoints,
+                               logged, share, arguments.step.has_value());
+  for (const Path& backup : run.backups) {
     StoreArguments alone;
     alone.paths = {backup};
     checkpoint::StoredRun store;

@@ -201,7 +201,7 @@ std::string Run::Impl::decide_restart(const checkpoint::Restored& restored,
       action == run::Action::refuse
           ? refusal(steps_done(), cause_of(reason, now, of), remedy_of(reason, of))
           : "";
-  if (!why_not.empty() && reason < Reason::frames_wanted) throw Error(Exit::bad_input, why_not);
+  if (!why_not.empty() && reason < Reason::frames_wanted) throw checkpoint::ForeignStore(why_not);
   if (change.has_other_read) checks_.note_other_inputs();
   // Only test steps could tell such a run's step from its body.
   if (may_have_new_input(change, now) && (takes_test_steps_ || !now.is_independent))

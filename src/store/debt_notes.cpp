@@ -104,8 +104,7 @@ class Debts {
     run.roster.start.incarnation = id.incarnation;
     (had_it ? run.roster.archived_in : run.roster.archive) = archive;
     run.rescue = HeldRun::Rescue::wanted;
-    return look_at_archive(*files_, run, Mending::nothing, {}).kind <=
-           ArchiveState::Kind::withdrawn;
+    return look_at_archive(*files_, run, Mending::nothing, {}).kind <= ArchiveState::Kind::moved;
   }
 
   FileSystem* files_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/checksum.hpp"
+#include "store/held_runs.hpp"
 
 namespace sbx::checkpoint {
 
@@ -46,6 +47,38 @@ std::string find_set_aside(const Store& archive, std::uint64_t run) {
       return place / deeper;
   }
   return "";
+}
+
+bool copy_run(const Store& archive, const Path& source, std::uint64_t run) {
+  FileSystem& files = archive.files();
+  const Store whole(files, source);
+  const Store from(files,
+                   whole.inventory().holds_run(run) ? source : source / find_set_aside(whole, run));
+  std::map<SetId, Manifest> manifests;
+  std::set<SetId> sets;
+  for (const SetId& id : from.inventory().manifests) {
+    const auto manifest = read_if_whole<Manifest>(from, manifest_name(id));
+    if (!manifest || id.incarnation.run() != run) continue;
+    for (const PieceSet& set : manifest->sets) sets.insert(set.id);
+    for (const auto& part : manifest->parts()) sets.insert(part.set);
+    manifests.emplace(id, *manifest);
+  }
+  if (manifests.empty()) return false;
+  const auto& [id, last] = *manifests.rbegin();
+  const Store to(files, archive.root(),
+                 std::max(id.incarnation, archive.owner().value_or(Incarnation{})));
+  to.reclaim();
+  from.lend(sets, to);
+  Roster roster;
+  roster.start.incarnation = id.incarnation;
+  roster.start.fingerprint = last.fingerprint;
+  roster.groups.push_back(last.machines);
+  roster.archive = source;
+  to.put(kRosterName, run, seal(roster));
+  for (const auto& held : manifests)
+    to.put(manifest_name(held.first), run, from.read_record(manifest_name(held.first)));
+  to.put(kMarkName, run, seal(Mark{last.fingerprint, id}));
+  return true;
 }
 
 }  // namespace sbx::checkpoint

@@ -13,14 +13,14 @@ namespace sbx::checkpoint {
 namespace {
 
 /// A repair leaves the last start's roster under another name, beside any that the machine had.
-/// So does `assign_archive`.
+/// So do `assign_archive` and `note_archived`.
 std::optional<Roster> newest_roster(const Store& store) {
   const auto age = [](const Roster& roster) {
     return std::pair(roster.start.incarnation, roster.failed.count == 0);
   };
   const auto replaces = [&](const Roster& second, const Roster& first) {
     const bool is_assigned =
-        second.archive + second.archived_in != first.archive + first.archived_in;
+        second.archive != first.archive || second.archived_in != first.archived_in;
     return is_assigned ? age(second) >= age(first) : age(second) > age(first);
   };
   std::optional<Roster> newest;
@@ -99,6 +99,12 @@ std::optional<HeldRun> find_earlier_result(const Store& store, HeldRun& run) {
   return std::nullopt;
 }
 
+void amend_roster(FileSystem& files, const HeldRun& run, const Roster& roster) {
+  const Store store(files, run.root, run.writer);
+  store.reclaim();
+  store.put(kEndedName, run.writer.id, seal(roster));
+}
+
 }  // namespace
 
 bool has_been_archived(const Store& store, const std::optional<SetId>& id) {
@@ -111,27 +117,50 @@ bool has_been_archived(const Store& store, const std::optional<SetId>& id) {
   return text.find(event) != std::string::npos;
 }
 
-void assign_archive(FileSystem& files, const HeldRun& run, const Path& archive, bool has_moved) {
-  const Store store(files, run.root, run.writer);
+void assign_archive(FileSystem& files, const HeldRun& run, const Path& archive) {
   // A result that was set aside lies inside it.
   const bool is_inside =
       !archive.empty() && run.archive().native().starts_with((archive / "").native());
   if (run.is_occupied || run.archive() == archive || is_inside) return;
-  const auto has_run = [&](const Path& place) {
-    return !place.empty() && files.status_of(place / kCheckpointsFolder) &&
-           Store(files, place).owner().value_or(Incarnation{}).run() == run.run();
+  const auto is_on_tape = [&](const Path& place) {
+    return !place.empty() && files.status_of(place / kMovedName);
   };
-  const bool is_there = has_run(archive);
-  if (!is_there && (run.was_archived() || run.has_forgotten_archive) && !has_run(run.archive()) &&
-      (has_moved || run.has_forgotten_archive || files.status_of(run.archive() / kMovedName))) {
-    return;
-  }
+  const bool is_there = !archive.empty() && files.status_of(archive / kCheckpointsFolder) &&
+                        Store(files, archive).owner().value_or(Incarnation{}).run() == run.run();
+  if (!is_there && run.was_archived() && is_on_tape(run.archive())) return;
+  const bool was_whole =
+      (run.was_archived() || run.has_forgotten_archive) && (is_there || is_on_tape(archive));
   Roster roster = run.roster;
   roster.archive = roster.archived_in = "";
-  (is_there && run.was_archived() ? roster.archived_in : roster.archive) = archive;
+  (was_whole ? roster.archived_in : roster.archive) = archive;
+  roster.archived = run.id;
   if (archive.empty() && !run.folders.empty()) remove_note(run.folders.back());
-  store.reclaim();
-  store.put(kEndedName, run.writer.id, seal(roster));
+  amend_roster(files, run, roster);
+}
+
+bool note_archived(FileSystem& files, const HeldRun& run) {
+  if (run.roster.archive.empty() || !run.has_ended() || run.is_occupied || run.is_earlier_result ||
+      Store(files, run.root).owner() != run.writer)
+    return false;
+  Roster roster = run.roster;
+  roster.archived_in = std::exchange(roster.archive, {});
+  roster.archived = run.id;
+  amend_roster(files, run, roster);
+  return true;
+}
+
+void forget_move(const Store& archive) {
+  if (!archive.files().status_of(archive.root() / kMovedName)) return;
+  archive.files().remove(archive.root() / kMovedName);
+  archive.files().sync_folder(archive.root());
+}
+
+std::optional<HeldRun> held_run(const Store& store, ReadStage read_stage) {
+  auto run = read_run(store);
+  if (!run) return std::nullopt;
+  run->read_stage = read_stage;
+  find_earlier_result(store, *run);
+  return run;
 }
 
 std::vector<HeldRun> held_runs(FileSystem& files, const Path& store, ReadStage read_stage) {

@@ -25,8 +25,8 @@ struct Rereading {
 struct ArchiveState {
   enum class Kind : std::uint8_t {
     whole,
-    moved,      ///< By the user's word.
-    withdrawn,  ///< For all that this machine sees, the user has given the run up.
+    moved,     ///< By the user's word.
+    homeless,  ///< It has no place there any more, and this look was not to make one.
     lacks_manifest,
     lacks_others_files,
     lacks_own_files,
@@ -35,11 +35,12 @@ struct ArchiveState {
   Kind kind = Kind::lacks_own_files;
   SetId id{};  ///< Of the checkpoint that is whole.
   std::string failure{};
-  /// These two are known for a run that is not whole.
+  /// These three are known for a run that is not whole.
+  Path place{};  ///< The archive, or the run's own place under `earlier`.
   std::uint64_t name_in_cuts = 0;
   Cut cut{};
   bool has_vanished = false;  ///< It had this checkpoint once, and now has no sign of the run.
-  bool is_rescued = false;    ///< Its folder and archive are gone, and this is of its new place.
+  bool is_rescued = false;    ///< Its folder is gone, and `place` lies under `earlier`.
   Rereading rereading{};      ///< The one that was given, with this archive added.
 };
 

@@ -10,7 +10,6 @@
 
 #include "sbx/error.hpp"
 #include "store/earlier_results.hpp"
-#include "store/held_runs.hpp"
 #include "store/reassignment.hpp"
 #include "store/store_finder.hpp"
 
@@ -82,7 +81,6 @@ struct Found {
   SetId newest;             ///< Of its manifests. An array that is kept after the end adds one.
   Incarnation owner;
   bool has_roster = false;
-  Path archive;  ///< As its roster names it.
   std::set<Path> backups;
 
   bool is_shared() const { return root.parent_path().filename() == kRunsFolder; }
@@ -103,8 +101,6 @@ Found examine(FileSystem& files, const Path& root) {
   }
   found.owner = inventory.owner;
   found.has_roster = inventory.start.has_value();
-  if (const auto roster = read_if_whole<Roster>(store, kRosterName))
-    found.archive = roster->archive.empty() ? roster->archived_in : roster->archive;
   for (const PieceId& id : inventory.pieces) found.writers.insert(id.set.incarnation.run());
   std::istringstream folders(store.folders());
   for (std::string line; std::getline(folders, line);) found.folders.insert(line);
@@ -316,21 +312,6 @@ void place_blank(const Found& store, std::vector<StoredRun>& runs) {
   }
 }
 
-Path lost_archive(const Group& group, const std::vector<Path>& searched) {
-  const auto may_be_archive = [](auto& one) {
-    return one.role.value_or(Role::archive) == Role::archive;
-  };
-  const auto by_last_start = [](auto& one) { return std::pair(one.owner, one.archive); };
-  const Path named = std::ranges::max_element(group, {}, by_last_start)->archive;
-  if (named.empty() || std::ranges::any_of(group, may_be_archive)) return {};
-  std::error_code ignored;
-  const Path archive = fs::weakly_canonical(named, ignored);
-  if (has(archive, kMovedName)) return {};
-  const auto has_it = [&](const Path& path) { return lies_in(archive, fs::canonical(path)); };
-  return std::ranges::any_of(searched, has_it) && !has(archive, kCheckpointsFolder) ? archive
-                                                                                    : Path();
-}
-
 /// A start was killed as it made this branch. It has only links to its original's pieces.
 bool has_never_begun(FileSystem& files, const Group& group) {
   return std::ranges::all_of(group, [&](const Found& store) {
@@ -389,10 +370,8 @@ Survey::Survey(const std::vector<Path>& paths, const char* marker, SetAside asid
   for (const Path& root : roots) stores.push_back(examine(*files, root));
   for (Group& group : group_by_id(stores)) {
     if (has_never_begun(*files, group)) continue;
-    const Path archive = lost_archive(group, paths);
     for (const Group& part : split_copies(std::move(group))) {
       StoredRun& run = runs_.emplace_back();
-      run.lost_archive = archive;
       for (const Found& store : part) add(run, store);
     }
   }

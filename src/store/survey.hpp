@@ -28,8 +28,6 @@ struct StoredRun {
   std::int64_t reach = -1;  ///< The step of its furthest manifest.
   /// Second stores of its machines. They add no copies, but any may be the one that a job will use.
   std::set<Path> backups;
-  /// Where its rosters say that its archive is, if that place was searched and has none.
-  Path lost_archive;
 
   bool has(Role role) const;
   /// What to call it, and to give `--folder`.

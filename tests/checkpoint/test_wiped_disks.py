@@ -39,6 +39,12 @@ def leave_unarchived(root: Path, machines: int = 2) -> None:
           machines=machines, code=70)
 
 
+def give_up(root: Path, said: str) -> None:
+    pattern = re.findall(r"delete the folders named (\S+) in the machines' stores", said)[0]
+    for folder in list(root.glob("stores/**/" + pattern)):
+        shutil.rmtree(folder)
+
+
 def test_a_small_jobs_stop_archives_a_shot_that_it_skips(tmp_path: Path) -> None:
     leave_unarchived(tmp_path, machines=3)
     start(SHOTS, tmp_path, "first", "mend", "last", code=75)
@@ -49,10 +55,18 @@ def test_a_small_jobs_stop_archives_a_shot_that_it_skips(tmp_path: Path) -> None
 def test_a_run_that_cannot_be_archived_is_given_up_as_the_message_says(tmp_path: Path) -> None:
     leave_unarchived(tmp_path)
     said = start(SHOTS, tmp_path, "last", code=70).stderr
-    assert f"delete {tmp_path}/stores/0/checkpoints on each machine" in said
-    for machine in 0, 1:
-        shutil.rmtree(tmp_path / f"stores/{machine}/checkpoints")
+    give_up(tmp_path, said)
     start(SHOTS, tmp_path, "last", code=75)
+
+
+def test_that_advice_spares_a_run_which_other_machines_keep_in_that_place(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "first", 10, -1)
+    (tmp_path / "stores/0").rename(tmp_path / "stores/2")
+    (tmp_path / "archive").symlink_to("no/such/folder")
+    start(COUNTER, tmp_path, "later", 20, -1, "checkpoint_archive=archive", machines=3, code=70)
+    give_up(tmp_path, start(SHOTS, tmp_path, "last", machines=3, code=70).stderr)
+    start(SHOTS, tmp_path, "last", machines=3, code=75)
+    assert exported(tmp_path, "first").min() == 10
 
 
 def test_a_stop_finds_a_skipped_shot_whose_stores_lie_in_its_folder(tmp_path: Path) -> None:

@@ -27,6 +27,10 @@ Task<StoresFound> find_own_stores(Cluster& cluster);
 /// unless it does not need a mark. It also refuses a folder that its run has left behind.
 Task<> require_marked_run(Cluster& cluster, const StoresFound& seen);
 
+/// For a start that ends with a checkpoint which names another folder: notes in its own that the
+/// run now lives there, since wiped machines no longer know.
+Task<> note_home(const Cluster& cluster, const Manifest& newest);
+
 /// After the claim: lets the other machines' own folders stand for the marks in rank 0's, and
 /// learns whether they have any.
 Task<> note_run_in_folders(Cluster& cluster);

@@ -1,0 +1,61 @@
+"""A start that is refused leaves the stored run as it found it."""
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.checkpoint.folders import COUNTER, exported, start
+from tests.checkpoint.test_finished_jobs import SHOTS
+from tests.support.mpirun import declared, needs_open_mpi
+
+pytestmark = needs_open_mpi
+ARCHIVE = "checkpoint_archive=archive"
+OTHER_SOURCE = COUNTER.replace("**count(u)", "**count(u) | dict(sources=lambda n: [2.0])")
+
+
+@pytest.mark.parametrize("program, steps", [(COUNTER, 10), (OTHER_SOURCE, 20)],
+                         ids=["few steps", "other source"])
+def test_the_run_keeps_its_archive(tmp_path: Path, program: str, steps: int) -> None:
+    start(COUNTER, tmp_path, "shot", 20, -1, ARCHIVE)
+    start(program, tmp_path, "shot", steps, -1, code=64)
+    max(tmp_path.glob("archive/**/*.piece")).unlink()
+    start(SHOTS, tmp_path, "next")
+    assert exported(tmp_path, "archive", stores="archive").min() == 20
+
+
+def test_a_run_on_tape_stays_there(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "shot", 20, -1, ARCHIVE)
+    shutil.rmtree(tmp_path / "archive/checkpoints")
+    (tmp_path / "archive/moved").touch()
+    start(COUNTER, tmp_path, "shot", 10, -1, ARCHIVE, code=64)
+    start(SHOTS, tmp_path, "next")
+    assert not list(tmp_path.glob("archive/**/*.piece"))
+
+
+def test_a_roster_gets_a_later_format_only_with_a_save(tmp_path: Path) -> None:
+    def formats() -> set[int]:
+        return {roster.read_bytes()[8] for roster in tmp_path.rglob("roster")}
+
+    def go_on(steps: int, code: int) -> None:
+        with declared(SBX_MEMBER_LIST="the digest that sbx node gives"):
+            start(COUNTER, tmp_path, "shot", steps, -1, ARCHIVE, code=code)
+
+    start(COUNTER, tmp_path, "shot", 20, -1, ARCHIVE)
+    for steps, code in (10, 64), (20, 0):
+        go_on(steps, code)
+        assert formats() == {5}  # The last that 0.6 reads.
+    go_on(30, 0)
+    assert formats() == {6}
+
+
+def test_another_problem_is_told_to_rename_only_its_own_places(tmp_path: Path) -> None:
+    words = "shot", 10, -1, ARCHIVE
+    start(COUNTER, tmp_path, *words, "checkpoint_fingerprint=first")
+    said = start(COUNTER, tmp_path, *words, "checkpoint_fingerprint=second", code=64).stderr
+    assert f"rename the folder {tmp_path}/shot " in said and f"archive {tmp_path}/archive," in said
+    for name in "shot", "archive":
+        (tmp_path / name).rename(tmp_path / f"{name}.first")
+    assert "fresh start" in start(COUNTER, tmp_path, *words, "checkpoint_fingerprint=second").stderr
+    assert "earlier" not in os.listdir(tmp_path / "archive")
+    assert exported(tmp_path, "archive.first", stores="archive.first").min() == 10

@@ -129,7 +129,7 @@ def test_the_stores_socket_outlasts_the_folder(tmp_path: Path) -> None:
            "shutil.rmtree(os.path.dirname(os.environ['SBX_JOB_ROLL']))\n"
            "line = socket.socket(socket.AF_UNIX)\n"
            "line.connect(('\\0' + os.environ['SBX_FILES_SOCKET']).ljust(108, '\\0'))\n"
-           "question = bytes(37)\n"
+           "question = bytes(30)  # Which members are alive?\n"
            "line.send(struct.pack('I', len(question)) + question)\n"
            "print(len(line.recv(4)))")
     result = sbx("run", "--machines=1", "--ranks=1", "--store", tmp_path, "--", PYTHON, "-c", ask)

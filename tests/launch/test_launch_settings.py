@@ -5,7 +5,6 @@ from pathlib import Path
 import pytest
 
 from tests.launch.nodes import SOLVER, sbx, step
-from tests.launch.test_launch_hidden_pages import RUN_FILE
 from tests.launch.test_launch_supervise import MPIRUN
 from tests.support.mpirun import BUILD, PYTHON, needs_open_mpi
 
@@ -82,20 +81,24 @@ def test_a_variable_that_a_script_unsets_stays_unset(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("change, seen", [
-    ("export SBX_STORE=$SBX_STORE/shot", "stores/shot"), ("unset SBX_STORE", "out")])
+    ("export SBX_FINGERPRINT=shot", "b'shot'"), ("unset SBX_FINGERPRINT", "None")])
 def test_all_hosts_follow_a_script_that_changes_a_variable(tmp_path: Path, change: str,
                                                            seen: str) -> None:
-    (tmp_path / "run.toml").write_text(RUN_FILE)
+    if not (BUILD / "python").exists():
+        pytest.skip("the Python package is not built")
+    (tmp_path / "show.py").write_text(
+        "import ctypes, sbx\n"
+        "from mpi4py import MPI\n"
+        "sbx.Run(MPI.COMM_WORLD, steps=1).close()\n"
+        "getenv = ctypes.CDLL(None).getenv\n"
+        "getenv.restype = ctypes.c_char_p\n"
+        "print(f'{getenv(b\"SBX_FINGERPRINT\")}\\n', end='')\n")
     hosts = [str(word).replace("elsewhere:2", "localhost:1,elsewhere:1")
              for word in elsewhere(tmp_path)]
-    job = script(tmp_path / "job", f"cd {tmp_path}; {change};", *hosts,
-                 BUILD / "bin/sbx-wave run.toml --out out",
-                 "--set steps=4 --set checkpoint_copies=1")
-    result = sbx("supervise", "--max-failures", 1, "--", job,
-                 env={"SBX_STORE": str(tmp_path / "stores")})
-    assert result.returncode == 0, result.stderr
-    pieces = [piece for piece in tmp_path.rglob("*.piece") if "archive" not in piece.parts]
-    assert pieces and all(tmp_path / seen in piece.parents for piece in pieces)
+    job = script(tmp_path / "job", f"{change};", *hosts, "-x", f"PYTHONPATH={BUILD}/python", PYTHON,
+                 tmp_path / "show.py")
+    result = sbx("supervise", "--max-failures", 1, "--", job, env={"SBX_FINGERPRINT": "survey"})
+    assert (result.returncode, result.stdout) == (0, f"{seen}\n" * 2), result.stderr
 
 
 def test_open_mpi_5s_list_of_variables_is_left_to_its_files() -> None:

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <filesystem>
 #include <string>
 #include <system_error>
@@ -21,9 +23,10 @@ std::string why_exposed(const std::filesystem::path& store);
 void make_folders(const std::filesystem::path& folder,
                   const std::filesystem::path& store = given_store());
 
-/// Whether the disk is full or has failed, so that another machine may do.
+/// Whether the disk is full, has failed or is cut off, so that another machine may do.
 inline bool is_disks_fault(std::error_code error) {
-  return error.value() == ENOSPC || error.value() == EDQUOT || error.value() == EIO;
+  constexpr std::array kFaults{ENOSPC, EDQUOT, EIO, ESTALE, ESHUTDOWN, ENOTCONN, ETIMEDOUT};
+  return std::ranges::count(kFaults, error.value()) > 0;
 }
 
 }  // namespace sbx::base

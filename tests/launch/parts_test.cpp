@@ -9,6 +9,7 @@
 #include "launch/net/address.hpp"
 #include "launch/net/message.hpp"
 #include "launch/os/stuck_connections.hpp"
+#include "launch/ranks/error_relay.hpp"
 #include "launch/ranks/last_words.hpp"
 #include "launch/vintage.hpp"
 #include "launch/vote_file.hpp"
@@ -21,6 +22,14 @@ namespace {
 using testing::ElementsAre;
 
 const Blob kText = wire::encode(std::string("a message"));
+
+TEST(ErrorRelay, HearsARankBehindALongProgressBar) {
+  JobNotes notes;
+  ErrorRelay relay("sbx: ", notes);
+  const std::string output = std::string(20'000, '\r') + "sbx: 65 of process 1\n";
+  ASSERT_TRUE(write_all(relay.input(), std::as_bytes(std::span(output))));
+  EXPECT_EQ(relay.finish(), 65);
+}
 
 std::optional<Blob> open_one(const Key& key, const Blob& frame) {
   Opener opener(key);

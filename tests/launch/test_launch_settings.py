@@ -101,6 +101,13 @@ def test_all_hosts_follow_a_script_that_changes_a_variable(tmp_path: Path, chang
     assert (result.returncode, result.stdout) == (0, f"{seen}\n" * 2), result.stderr
 
 
+@pytest.mark.parametrize("job, is_kept", [("", True), ("the submitter's", False)])
+def test_a_successor_has_a_start_time_of_its_own(job: str, is_kept: bool) -> None:
+    result = sbx("supervise", "--without-libsbx", "--", "sh", "-c", "echo $SBX_STARTED_AT",
+                 env={"SBX_STARTED_AT": "1000", "SBX_JOB": job})
+    assert (int(result.stdout) == 1000) == is_kept
+
+
 def test_open_mpi_5s_list_of_variables_is_left_to_its_files() -> None:
     show = 'echo "${PMIX_MCA_pmdl_ompi_include_envars-unset}"'
     assert sbx("supervise", "--without-libsbx", "--", "sh", "-c", show).stdout == "unset\n"

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 import segyio
 
-from tests.support.mpirun import BUILD, declared, needs_open_mpi
+from tests.support.mpirun import BUILD, declared, mpirun, needs_open_mpi
 from tests.wave.solver import (energies, exact_outputs, refusal, small_shot, solve, start, summary,
                                wait, write_run)
 
@@ -265,6 +265,20 @@ def test_a_snapshot_too_large_for_one_file_is_written_in_parts(tmp_path: Path) -
         assert np.array_equal(whole, np.load(truth / f"state_{step}.npy"))
         writers = ["m0", "m0", "m1"] if step != 100 else ["m0", "m0", "m1", "m1"]
         assert [part["machine"] for part in listed["parts"]] == writers
+
+
+@pytest.mark.parametrize("error", ["EIO", "ESTALE", "ESHUTDOWN"])
+def test_a_lost_mount_is_the_machines_fault(tmp_path: Path, error: str) -> None:
+    (tmp_path / "lost.c").write_text(f"""#include <errno.h>
+        #include <string.h>
+        int mkdirat(int, const char*, unsigned);
+        int mkdir(const char* path, unsigned mode) {{
+          return strstr(path, ".staging-") ? errno = {error}, -1 : mkdirat(-100, path, mode);
+        }}""")
+    subprocess.check_call(["cc", "-shared", "-fPIC", "lost.c", "-o", "lost.so"], cwd=tmp_path)
+    command = ["env", f"LD_PRELOAD={tmp_path}/lost.so", BUILD / "bin/sbx-wave",
+               write_run(tmp_path, small_shot()), "--out", tmp_path / "out"]
+    assert "cannot write in --out" in mpirun(command, (1,), HALTED).stderr
 
 
 def test_each_folder_of_parts_lies_beside_its_list(tmp_path: Path) -> None:

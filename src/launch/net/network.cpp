@@ -105,8 +105,7 @@ void Network::readdress(std::vector<std::string>& members, const Successors& suc
   for (const auto& [place, generation, address] : successors.list()) {
     if (std::exchange(members[place], address) == address) continue;
     outbound_.erase(place);
-    endpoints_.erase(place);
-    last_endpoints_.erase(place);
+    names_.erase(place);
     next_to_look_up_ = std::min(next_to_look_up_, place);
   }
 }
@@ -118,7 +117,9 @@ std::vector<MemberId> Network::unreached(std::vector<RemoteEnd> refused) {
   std::ranges::copy(stuck_connections(table), std::back_inserter(refused));
   for (const RemoteEnd& end : refused) {
     bool is_known = false;
-    for (const auto& [member, node] : last_endpoints_) {
+    for (const auto& [member, name] : names_) {
+      if (member < 0 || !name.endpoint) continue;
+      const tcp::endpoint& node = *name.endpoint;
       const auto ip = node.address().to_v4();
       is_known |= ip.to_uint() == end.ip;
       if (ip.to_uint() == end.ip && ip != ip_ && node.port() != end.port) members.insert(member);
@@ -131,35 +132,44 @@ std::vector<MemberId> Network::unreached(std::vector<RemoteEnd> refused) {
 
 void Network::look_up_more_names() {
   const MemberId end = std::min(next_to_look_up_ + kNamesAtOnce, settings_.size());
-  for (; next_to_look_up_ < end; ++next_to_look_up_) {
-    const Address address = parse_address(settings_.members[next_to_look_up_]);
-    resolver_.async_resolve(
-        tcp::v4(), address.host, std::to_string(address.port),
-        [this, member = next_to_look_up_](std::error_code error, const auto& results) {
-          if (!error) last_endpoints_[member] = *results.begin();
-        });
-  }
+  for (; next_to_look_up_ < end; ++next_to_look_up_) look_up(next_to_look_up_);
 }
 
-void Network::connect(MemberId to, const std::shared_ptr<Outbound>& link) {
-  if (endpoints_.contains(to)) return dial(to, link);
+void Network::look_up(MemberId to) {
+  Name& name = names_[to];
+  if (name.is_asked || (name.answered && Clock::now() - *name.answered < settings_.timeout)) return;
+  name.is_asked = true;
   const Address address = parse_address(address_of(to));
   resolver_.async_resolve(
       tcp::v4(), address.host, std::to_string(address.port),
-      [this, to, weak = std::weak_ptr(link)](std::error_code error, const auto& results) {
-        const auto resolved = weak.lock();
-        if (!resolved) return;
-        // The sweep drops the link, so a name that does not resolve is not asked for too often.
-        if (error) return warn_once("cannot resolve a member's name", address_of(to));
-        const tcp::endpoint endpoint = *results.begin();
-        if (ip_.is_loopback() && !endpoint.address().is_loopback()) {
-          warn_once("--self is a loopback address here, but other members are not; see /etc/hosts",
-                    self_.address);
-        }
-        endpoints_[to] = endpoint;
-        if (to >= 0) last_endpoints_[to] = endpoint;
-        dial(to, resolved);
+      [this, to, asked = address_of(to)](std::error_code error, const auto& results) {
+        if (error == asio::error::operation_aborted || asked != address_of(to)) return;
+        take_answer(to, error ? std::nullopt : std::optional<tcp::endpoint>(*results.begin()));
       });
+}
+
+// However late it comes, an answer is kept for the next link.
+void Network::take_answer(MemberId to, const std::optional<tcp::endpoint>& endpoint) {
+  Name& name = names_[to];
+  name.is_asked = false;
+  name.answered = Clock::now();
+  if (!endpoint) return warn_once("cannot resolve a member's name", address_of(to));
+  if (ip_.is_loopback() && !endpoint->address().is_loopback()) {
+    warn_once("--self is a loopback address here, but other members are not; see /etc/hosts",
+              self_.address);
+  }
+  const auto link = outbound_.find(to);
+  if (std::exchange(name.endpoint, endpoint) == endpoint || link == outbound_.end() ||
+      link->second->sealer)
+    return;
+  auto fresh = std::make_shared<Outbound>(io_);
+  fresh->waiting = std::move(link->second->waiting);
+  link->second = fresh;
+  dial(to, fresh);
+}
+
+void Network::connect(MemberId to, const std::shared_ptr<Outbound>& link) {
+  names_[to].endpoint ? dial(to, link) : look_up(to);
 }
 
 void Network::dial(MemberId to, const std::shared_ptr<Outbound>& link) {
@@ -175,15 +185,17 @@ void Network::dial(MemberId to, const std::shared_ptr<Outbound>& link) {
   set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
   if (socket.bind({ip_, 0}, error)) return hang_up(to, error);
 
-  socket.async_connect(endpoints_[to], [this, to, weak = std::weak_ptr(link)](std::error_code e) {
-    Outbound* connected = weak.lock().get();
-    if (connected == nullptr) return;
-    if (e) return hang_up(to, e);
-    connected->connection.emplace(
-        std::move(connected->dialling),
-        [this, to, connected](auto bytes) { answer_challenge(to, *connected, bytes); },
-        [this, to](std::error_code why) { hang_up(to, why); });
-  });
+  socket.async_connect(
+      names_[to].endpoint.value_or(tcp::endpoint()),
+      [this, to, weak = std::weak_ptr(link)](std::error_code e) {
+        Outbound* connected = weak.lock().get();
+        if (connected == nullptr) return;
+        if (e) return hang_up(to, e);
+        connected->connection.emplace(
+            std::move(connected->dialling),
+            [this, to, connected](auto bytes) { answer_challenge(to, *connected, bytes); },
+            [this, to](std::error_code why) { hang_up(to, why); });
+      });
 }
 
 void Network::answer_challenge(MemberId to, Outbound& link, std::span<const std::byte> bytes) {
@@ -202,12 +214,13 @@ void Network::answer_challenge(MemberId to, Outbound& link, std::span<const std:
 }
 
 void Network::hang_up(MemberId to, std::error_code error) {
+  const bool was_up = outbound_.contains(to) && outbound_[to]->sealer;
   outbound_.erase(to);
+  // The member may have come back with another address.
+  if (error || !was_up) look_up(to);
   if (error == asio::error::connection_refused || error == asio::error::connection_reset ||
       error == asio::error::eof) {
     handlers_.refused(to);
-  } else {
-    endpoints_.erase(to);  // A machine that replaces it may have another address.
   }
 }
 

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -48,9 +49,17 @@ class Network {
   using Clock = std::chrono::steady_clock;
   struct Outbound;
   struct Inbound;
+  /// What the name server has said of a member. It is asked once at a time, and once in a timeout.
+  struct Name {
+    std::optional<asio::ip::tcp::endpoint> endpoint;  ///< The last that it gave.
+    std::optional<Clock::time_point> answered;
+    bool is_asked = false;
+  };
 
   [[nodiscard]] const std::string& address_of(MemberId to) const;
   void look_up_more_names();
+  void look_up(MemberId to);
+  void take_answer(MemberId to, const std::optional<asio::ip::tcp::endpoint>& endpoint);
   void connect(MemberId to, const std::shared_ptr<Outbound>& link);
   void dial(MemberId to, const std::shared_ptr<Outbound>& link);
   void answer_challenge(MemberId to, Outbound& link, std::span<const std::byte> bytes);
@@ -73,8 +82,7 @@ class Network {
   asio::ip::tcp::acceptor acceptor_;
   asio::ip::tcp::resolver resolver_;
   asio::steady_timer sweeper_;
-  std::map<MemberId, asio::ip::tcp::endpoint> endpoints_;
-  std::map<MemberId, asio::ip::tcp::endpoint> last_endpoints_;  ///< These outlast the links.
+  std::map<MemberId, Name> names_;
   MemberId next_to_look_up_ = 0;
   std::map<MemberId, std::shared_ptr<Outbound>> outbound_;
   std::map<std::uint64_t, std::unique_ptr<Inbound>> inbound_;  ///< In order of arrival.

@@ -278,7 +278,10 @@ Time monotonic_now() {
 }
 
 void export_start_time() {
-  setenv(kStartTimeVariable, std::to_string(std::time(nullptr)).c_str(), /*replace=*/0);
+  // A job that another has submitted inherits that one's variables.
+  const bool is_successor = !base::environment_text(pulse::kJobVariable).empty();
+  setenv(kStartTimeVariable, std::to_string(std::time(nullptr)).c_str(), is_successor ? 1 : 0);
+  unsetenv(pulse::kClaimVariable);
 }
 
 std::int64_t start_time() {

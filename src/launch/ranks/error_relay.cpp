@@ -50,7 +50,12 @@ std::string ErrorRelay::scan(std::string_view output) {
   for (const char letter : output) {
     shown += letter;
     if (letter != '\n') {
-      if (line_.size() < kLongestLine) line_ += letter;
+      // sbx's words come last in a line, which a progress bar may have made very long.
+      if (line_.size() == 2 * kLongestLine) {
+        mpi_has_failed_ |= tells_of_mpi_error(line_);
+        line_.erase(0, kLongestLine);
+      }
+      line_ += letter;
       continue;
     }
     const std::string line = std::exchange(line_, {});

@@ -14,12 +14,11 @@ namespace {
 constexpr int kCopiesOfRepaired = 2;
 constexpr const char* kDraftName = "next.draft";
 
-Path folder_of(const Path& base, std::uint64_t run) {
-  return base / kRescuedFolder / fmt::format("{:016x}", run);
-}
-
-void remove_folder(FileSystem& files, const Path& folder) {
+/// Deletes a run's folder, with any draft in it, unless it has a piece.
+void remove_if_spent(FileSystem& files, const Path& folder) {
   const std::vector<std::string> names = files.list(folder);
+  const auto is_piece = [](const std::string& name) { return parse_piece_name(name).has_value(); };
+  if (std::ranges::any_of(names, is_piece)) return;
   for (const std::string& name : names) files.remove(folder / name);
   files.remove(folder);
 }
@@ -63,13 +62,8 @@ void Rescue::list_store(const Path& root, std::vector<HeldPiece>& held) {
 std::vector<HeldPiece> Rescue::list() {
   std::vector<HeldPiece> held;
   // These first, since a start may be moving them into its store.
-  for (const std::string& folder : files_->list(base_ / kRescuedFolder)) {
-    std::uint64_t run = 0;
-    std::from_chars(folder.data(), folder.data() + folder.size(), run, 16);
-    for (const std::string& name : files_->list(folder_of(base_, run))) {
-      if (const auto id = parse_piece_name(name)) held.push_back({{run, *id}, kCopiesOfRepaired});
-    }
-  }
+  for (const RunPiece& piece : list_rescued(*files_, base_))
+    held.push_back({piece, kCopiesOfRepaired});
   std::vector<Path> roots;
   for (const auto& name : files_->list(base_ / kRunsFolder))
     roots.push_back(base_ / kRunsFolder / name);
@@ -87,7 +81,7 @@ std::vector<HeldPiece> Rescue::list() {
 Buffer Rescue::read(const RunPiece& piece, std::int64_t offset, std::int64_t count) const {
   const std::string name = piece_name(piece.id);
   try {
-    return files_->read(folder_of(base_, piece.run) / name, offset, count);
+    return files_->read(rescued_folder(base_, piece.run) / name, offset, count);
   } catch (const std::system_error& error) {
     if (!is_gone(error.code()) || !roots_.contains(piece.run)) throw;
   }
@@ -103,7 +97,7 @@ Buffer Rescue::read(const RunPiece& piece, std::int64_t offset, std::int64_t cou
 
 void Rescue::write(const RunPiece& piece, std::int64_t offset, std::span<const std::byte> bytes,
                    bool is_last) const {
-  const Path folder = folder_of(base_, piece.run);
+  const Path folder = rescued_folder(base_, piece.run);
   const Path draft = folder / kDraftName;
   try {
     if (offset == 0) {
@@ -123,14 +117,29 @@ void Rescue::write(const RunPiece& piece, std::int64_t offset, std::span<const s
 
 void Rescue::clear() const {
   const Path all = base_ / kRescuedFolder;
-  const std::vector<std::string> runs = files_->list(all);
-  for (const std::string& run : runs) remove_folder(*files_, all / run);
-  files_->remove(all);
+  for (const std::string& run : files_->list(all)) remove_if_spent(*files_, all / run);
+  if (files_->list(all).empty()) files_->remove(all);
+}
+
+Path rescued_folder(const Path& base, std::uint64_t run) {
+  return base / kRescuedFolder / fmt::format("{:016x}", run);
+}
+
+std::vector<RunPiece> list_rescued(FileSystem& files, const Path& base) {
+  std::vector<RunPiece> pieces;
+  for (const std::string& folder : files.list(base / kRescuedFolder)) {
+    std::uint64_t run = 0;
+    std::from_chars(folder.data(), folder.data() + folder.size(), run, 16);
+    for (const std::string& name : files.list(rescued_folder(base, run))) {
+      if (const auto id = parse_piece_name(name)) pieces.push_back({run, *id});
+    }
+  }
+  return pieces;
 }
 
 std::int64_t take_rescued(const Store& own, std::uint64_t run, const Incarnation& last) {
   FileSystem& files = own.files();
-  const Path folder = folder_of(base_of(own.root()), run);
+  const Path folder = rescued_folder(base_of(own.root()), run);
   std::int64_t count = 0;
   Path target;
   std::vector<std::string> present;
@@ -152,12 +161,13 @@ std::int64_t take_rescued(const Store& own, std::uint64_t run, const Incarnation
   return count;
 }
 
-void drop_rescued(const Store& own, std::uint64_t run, const Lease& lease) try {
-  const Path base = base_of(own.root());
-  if (!own.files().list(base / kRescuedFolder).empty() && lease())
-    remove_folder(own.files(), folder_of(base, run));
-} catch (const std::system_error&) {
-  // The node may still be writing there. The next prune tries again.
+void drop_rescued(FileSystem& files, const Path& base, std::uint64_t run,
+                  const std::vector<PieceId>& pieces, const Lease& lease) {
+  const Path folder = rescued_folder(base, run);
+  for (const PieceId& id : pieces) {
+    if (lease()) files.remove(folder / piece_name(id));
+  }
+  if (lease()) remove_if_spent(files, folder);
 }
 
 }  // namespace sbx::checkpoint

@@ -1,7 +1,7 @@
 // Spare copies that a launcher's nodes make between two starts: STORE/rescued/RUN/SET-rankR.piece.
 //
 // They lie outside every run's store, so they need no fence, and count for no promise. A start
-// takes them in only if it lacks a piece, and checks them then like any other copy.
+// takes them in if it lacks a piece or repairs another run, and checks them like any other copy.
 #pragma once
 
 #include <map>
@@ -40,7 +40,8 @@ class Rescue {
   /// One piece at a time, from offset 0 on. It appears, whole and durable, with its last bytes.
   void write(const RunPiece& piece, std::int64_t offset, std::span<const std::byte> bytes,
              bool is_last) const;
-  /// Deletes the rescued pieces of all runs.
+  /// Deletes the folders that have no piece left. A node cannot tell whether a piece is the last
+  /// copy, so only the ranks take or drop one.
   void clear() const;
 
  private:
@@ -51,11 +52,17 @@ class Rescue {
   std::map<std::uint64_t, Path> roots_;  ///< By run.
 };
 
+/// Where the machine with the store `base` has the rescued pieces of a run.
+Path rescued_folder(const Path& base, std::uint64_t run);
+/// Of all runs.
+std::vector<RunPiece> list_rescued(FileSystem& files, const Path& base);
+
 /// Moves this machine's rescued pieces of `run` into its store, as a backup's files would come.
 /// A store that has no owner yet takes `last`. Returns how many came.
 std::int64_t take_rescued(const Store& own, std::uint64_t run, const Incarnation& last);
 
-/// For a start that has given its checkpoint all its copies back.
-void drop_rescued(const Store& own, std::uint64_t run, const Lease& lease);
+/// Deletes these, while the lease holds. They must have been seen to have their copies elsewhere.
+void drop_rescued(FileSystem& files, const Path& base, std::uint64_t run,
+                  const std::vector<PieceId>& pieces, const Lease& lease);
 
 }  // namespace sbx::checkpoint

@@ -164,8 +164,8 @@ TEST(Anchor, RestartsNeitherLoseNorRenewItNorAddGroups) {
     const Manifest& newest = job.newest().value();
     const Manifest& anchor = job.anchor().value();
     anchors.insert(anchor.id());
-    EXPECT_LT(newest.id().step - anchor.id().step,
-              kSavesPerAnchor * (newest.id().step - newest.parent.value().step));
+    EXPECT_EQ(newest.saves, 2 * (start + 1));
+    EXPECT_LT(newest.saves - anchor.saves, kSavesPerAnchor);
     auto copies = schedule.judge().good_copies(anchor, job.plan().machines);
     for (int rank = 0; rank < kMachines; ++rank)
       EXPECT_EQ(copies[piece_name({anchor.id(), rank})], kGroupSize);

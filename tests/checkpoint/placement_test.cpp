@@ -1,4 +1,4 @@
-#include "checkpoint/protocol/placement.hpp"
+#include "store/placement.hpp"
 
 #include <gtest/gtest.h>
 
@@ -23,7 +23,7 @@ PieceSet save_after(const Placement& placement, const PieceSet& parent) {
   for (int rank = 0; rank < placement.rank_count(); ++rank) {
     auto& holders = set.pieces.emplace_back().holders;
     while (holders.size() < 2)
-      holders.push_back(placement.next_holder(rank, shift, holders, {}).value());
+      holders.push_back(placement.next_holder({rank, 2, shift}, holders, {}).value());
   }
   return set;
 }
@@ -56,7 +56,7 @@ TEST(Placement, ACheckpointAndItsParentShareNoPartnersAndLoadMachinesAlike) {
       std::vector<int> load(machines);
       for (const PieceEntry& piece : child.pieces) {
         for (const int holder : piece.holders) ++load[holder];
-        EXPECT_FALSE(placement.could_leave_rack(piece.holders, {})) << machines;
+        EXPECT_FALSE(placement.is_exposed(piece.holders, {})) << machines;
         for (const PieceEntry& old : parent.pieces) {
           EXPECT_FALSE(std::ranges::is_permutation(piece.holders, old.holders)) << machines;
         }
@@ -98,9 +98,9 @@ TEST(Placement, CopiesCrossRacksOfEqualSize) {
 
 TEST(Placement, GoesRoundFailedMachinesUntilNoneIsLeft) {
   const Placement placement = cluster_of(4);
-  EXPECT_EQ(placement.next_holder(0, 2, {}, {0, 2}), 3);
-  EXPECT_EQ(placement.next_holder(0, 2, {3}, {0, 2}), 1);
-  EXPECT_EQ(placement.next_holder(0, 2, {3}, {0, 1, 2}), std::nullopt);
+  EXPECT_EQ(placement.next_holder({0, 2, 2}, {}, {0, 2}), 3);
+  EXPECT_EQ(placement.next_holder({0, 2, 2}, {3}, {0, 2}), 1);
+  EXPECT_EQ(placement.next_holder({0, 2, 2}, {3}, {0, 1, 2}), std::nullopt);
 }
 
 TEST(Placement, TheRingClosesOverAnExcludedMachine) {

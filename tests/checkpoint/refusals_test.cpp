@@ -102,7 +102,7 @@ TEST(Refusals, ADuplicateOnOtherMachinesChangesNothingAndTheJobGoesOn) {
 TEST(Refusals, AStartThatLacksPiecesChangesNothing) {
   Schedule schedule(1, 8, 0);
   run_on(schedule, {0, 1, 2, 3, 4, 5, 6, 7}, 1);
-  const Job& job = *run_on(schedule, {1, 2, 3, 6, 7}, 1);
+  const Job& job = *run_on(schedule, {1, 3, 5, 6, 7}, 1);
   EXPECT_THAT(job.failure(), HasSubstr("was saved, but"));
   EXPECT_EQ(job.changes(), 0);
 }

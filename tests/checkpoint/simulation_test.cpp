@@ -271,7 +271,7 @@ TEST(Simulation, WithNothingToReadItWaitsLongerForAbsentHolders) {
   schedule.plan.saves = 1;
   schedule.run();
   const double began_s = schedule.site().now_s();
-  schedule.plan.machines = {1, 2, 3, 6, 7};
+  schedule.plan.machines = {1, 3, 5, 6, 7};
   schedule.plan.settings.last_wait_s = 50;
   EXPECT_THAT(schedule.run().failure(), HasSubstr("was saved, but"));
   EXPECT_NEAR(schedule.site().now_s() - began_s, 50, 1);

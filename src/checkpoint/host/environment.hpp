@@ -12,7 +12,7 @@ struct Environment {
   Roots roots;
   Settings settings;
   double disk_patience_s = 30;
-  std::int64_t large_from = 129;  ///< Machines. See `Settings::is_large`.
+  std::int64_t large_from = kLargeFrom;  ///< Machines. See `Settings::is_large`.
   /// When the job began, in Unix seconds, if that was before this start of the ranks.
   std::optional<double> started_at_s;
 };

@@ -24,9 +24,8 @@ double mean_copies(const PieceSet& set) {
 }  // namespace
 
 bool is_anchor_due(const Settings& settings, const Manifest& anchor, const Manifest& newest) {
-  if (!newest.parent || !precedes(settings, anchor, newest)) return true;
-  const std::int64_t step = newest.id().step;
-  return step - anchor.id().step >= kSavesPerAnchor * (step - newest.parent->step);
+  return !newest.parent || !precedes(settings, anchor, newest) || anchor.saves == 0 ||
+         newest.saves - anchor.saves >= kSavesPerAnchor;
 }
 
 std::optional<Manifest> find_anchor(const Settings& settings, const Manifest& restored,
@@ -36,7 +35,7 @@ std::optional<Manifest> find_anchor(const Settings& settings, const Manifest& re
   const auto best = std::ranges::max_element(others, {}, [](const Manifest& each) {
     return std::pair(mean_copies(each.state()), each.id());
   });
-  const Quota quota = settings.of_kept();
+  const Quota quota = Quota::of_kept(settings.copies, true);
   if (2 * mean_copies(best->state()) < quota.least + quota.wanted) return std::nullopt;
   return std::move(*best);
 }

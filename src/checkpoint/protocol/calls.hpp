@@ -8,10 +8,10 @@
 #include <map>
 #include <memory>
 
-#include "checkpoint/protocol/placement.hpp"
 #include "checkpoint/protocol/requests.hpp"
 #include "checkpoint/protocol/scheduler.hpp"
 #include "sbx/error.hpp"
+#include "store/placement.hpp"
 
 namespace sbx::checkpoint {
 

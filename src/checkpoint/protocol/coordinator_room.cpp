@@ -30,8 +30,7 @@ Task<> Coordinator::retire() {
 }
 
 Task<> Coordinator::spread_state() {
-  if (cluster_.outlives_two() || cluster_.settings().is_large)
-    co_await spread(newest_.value().state().id);
+  if (cluster_.spreads_results()) co_await spread(newest_.value().state().id);
 }
 
 Task<bool> Coordinator::spread(SetId id) {
@@ -40,8 +39,8 @@ Task<bool> Coordinator::spread(SetId id) {
   const Fallback none;
   bool is_spread = true;
   try {
-    co_await cluster_.replicate(state, quota, none, Cluster::Origin::holders,
-                                cluster_.placement().shift_like(state), cluster_.long_deadline_s());
+    co_await cluster_.replicate(state, quota, none, Cluster::Origin::holders, 0,
+                                cluster_.long_deadline_s());
   } catch (const Error& error) {
     if (error.exit() != Exit::halted) throw;
     is_spread = false;

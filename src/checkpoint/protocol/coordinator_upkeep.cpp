@@ -17,6 +17,17 @@ Task<> Coordinator::mend_other_runs() {
   while (other_runs_.has_unmaintained()) co_await other_runs_.maintain_next();
 }
 
+Task<> Coordinator::tidy_rescued() {
+  has_tidied_rescued_ = true;
+  // A start takes them in only for its furthest checkpoint, so the earlier result may lack them.
+  std::set<SetId> spared;
+  for (const PieceSet& set : result_ ? result_->sets : std::span<const PieceSet>()) {
+    if (std::ranges::any_of(set.pieces, [](const auto& piece) { return piece.holders.empty(); }))
+      spared.insert(set.id);
+  }
+  co_await other_runs_.tidy_rescued(std::move(spared));
+}
+
 Task<> Coordinator::scrub_kept() {
   std::vector<SetId> sets(kept_parts_.begin(), kept_parts_.end());
   for (const KeptSet& set : kept_) sets.push_back(set.id);

@@ -65,13 +65,14 @@ void Replicas::remember(const Held& held) {
                cluster_->placement().rank_count();
   entry.fewest = held.quota.wanted;
   entry.most = 0;
-  entry.in_one_rack.clear();
+  entry.exposed.clear();
   for (int p = 0; p < std::ssize(held.set.pieces); ++p) {
     if (held.lost.contains(p)) continue;
     const std::vector<int>& holders = held.set.pieces[p].holders;
     entry.fewest = std::min(entry.fewest, static_cast<int>(holders.size()));
     entry.most = std::max(entry.most, static_cast<int>(holders.size()));
-    if (cluster_->placement().could_leave_rack(holders, {})) entry.in_one_rack = holders;
+    if (held.quota.wanted > 1 && cluster_->placement().is_exposed(holders, {}))
+      entry.exposed = holders;
     holding_.insert(holders.begin(), holders.end());
   }
   for (int m = 0; m < std::ssize(held.lists); ++m) {
@@ -140,10 +141,9 @@ bool Replicas::is_short(const Entry& entry) const {
   const Held& held = entry.held;
   // A run goes on without lost frames, so only the scrub looks for those again.
   if (entry.has_list ? lacks_majority(held.lists) : !held.lost.empty()) return true;
-  const bool could_leave_rack =
-      cluster_->placement().could_leave_rack(entry.in_one_rack, cluster_->suspects());
   const auto machines = static_cast<int>(cluster_->names().size());
-  return !held.doubted.empty() || (held.quota.wanted > 1 && could_leave_rack) ||
+  return !held.doubted.empty() ||
+         cluster_->placement().is_exposed(entry.exposed, cluster_->suspects()) ||
          entry.fewest < held.quota.due(machines, cluster_->sound_disks());
 }
 
@@ -198,16 +198,14 @@ std::vector<Need> Replicas::find_needs(std::vector<Held>& sets) const {
   };
   std::vector<Need> needs;
   for (Held& held : sets) {
-    std::optional<int> shift;
     for (int p = 0; p < std::ssize(held.set.pieces); ++p) {
       std::vector<int>& holders = held.set.pieces[p].holders;
       std::vector<int> donors;
       std::ranges::copy_if(holders, std::back_inserter(donors), has_failed);
       const bool is_sound = donors.empty() && !held.doubted.contains(p) && !held.lost.contains(p);
-      if (is_sound && cluster_->meets(held.quota, holders)) continue;
-      if (!shift) shift = cluster_->placement().shift_like(held.set);
+      if (is_sound && cluster_->placement().meets(held.quota.wanted, holders)) continue;
       std::erase_if(holders, has_failed);
-      needs.push_back({&held.set, p, held.quota, *shift, {}, std::move(donors)});
+      needs.push_back({&held.set, p, held.quota, 0, {}, std::move(donors)});
     }
   }
   return needs;
@@ -244,7 +242,7 @@ Task<> Replicas::replace_copies(std::vector<Held>& sets, std::vector<Need> needs
   if (std::ranges::any_of(needs, [](const Need& need) { return !need.damaged.empty(); }))
     met_damage_ = has_lost_copy_ = true;
   const auto replaced = std::ranges::count_if(needs, [this](const Need& need) {
-    return !cluster_->meets(need.quota, need.holders()) || !need.damaged.empty();
+    return !cluster_->placement().meets(need.quota.wanted, need.holders()) || !need.damaged.empty();
   });
   const Fallback none;
   const auto origin =

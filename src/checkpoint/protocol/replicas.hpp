@@ -75,7 +75,7 @@ class Replicas {
     double cost = 0;         ///< Of reading it again, in bytes on each rank.
     int fewest = 0;          ///< The holders of the piece that has the fewest, but is not lost.
     int most = 0;
-    std::vector<int> in_one_rack;  ///< Those of a piece that has no copy in another, if any.
+    std::vector<int> exposed;  ///< Those of a piece that lie too close together, if any.
   };
 
   void remember(const Held& held);

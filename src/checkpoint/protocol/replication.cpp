@@ -11,15 +11,10 @@ namespace {
 
 /// A source that fails would otherwise be tried against every machine.
 constexpr int kMostRounds = 8;
+constexpr int kMostFailedTopUps = 3;
 constexpr double kLookEvery_s = 0.01;
 
 }  // namespace
-
-bool Cluster::meets(Quota quota, const std::vector<int>& holders,
-                    const std::set<int>& failed) const {
-  return std::ssize(holders) >= std::min<int>(quota.wanted, std::ssize(names_)) &&
-         (quota.wanted < 2 || !placement_.could_leave_rack(holders, failed));
-}
 
 Task<std::set<int>> Cluster::make_room(std::set<int> machines) {
   std::vector<int> ranks;
@@ -39,16 +34,59 @@ Task<std::set<int>> Cluster::make_room(std::set<int> machines) {
   co_return machines;
 }
 
-std::optional<int> Cluster::next_holder(const Need& need, const Fallback& fallback,
-                                        const std::vector<int>& planned,
+std::optional<int> Cluster::next_holder(const Need& need, const Placement& ring,
+                                        const Fallback& fallback, const std::vector<int>& planned,
                                         const std::set<int>& failed) const {
   for (const int machine : need.damaged) {
     if (!failed.contains(machine) && std::ranges::count(planned, machine) == 0) return machine;
   }
-  if (meets(need.quota, planned, failed) && !fallback.is_lost_with(planned)) return std::nullopt;
-  if (settings_.is_large && need.quota.wanted >= kGroupSize)
-    return placement_.next_in_group(need.rank, need.shift, planned, failed);
-  return placement_.next_holder(need.rank, need.shift, planned, failed);
+  if (ring.meets(need.quota.wanted, planned, failed) && !fallback.is_lost_with(planned))
+    return std::nullopt;
+  const bool in_group = settings_.is_large && need.quota.wanted >= kGroupSize;
+  return ring.next_holder({need.rank, need.quota.wanted, need.shift, in_group}, planned, failed);
+}
+
+Task<> Cluster::top_up(std::vector<Need> needs, Place place, const Placement& ring,
+                       std::set<int> failed) const {
+  for (int copies = 2, failed_rounds = 0; !needs.empty() && failed_rounds < kMostFailedTopUps;) {
+    std::vector<std::pair<int, Order>> orders;
+    std::vector<std::vector<int>*> owners;
+    for (Need& need : std::exchange(needs, {})) {
+      const auto machine = next_holder(need, ring, {}, need.holders(), failed);
+      if (!machine || (need.holders().empty() && need.donors.empty())) continue;
+      needs.push_back(need);
+      if (std::ssize(need.holders()) >= copies) continue;
+      const int rank = placement_.handler(need.rank, *machine);
+      auto& sources = orders.emplace_back(rank, order(*need.set, need.rank, rank)).second.sources;
+      for (const int donor : need.donors) sources.push_back({placement_.handler(need.rank, donor)});
+      for (Source& source : sources) source.place = place;
+      owners.push_back(&need.holders());
+    }
+    const Failures failures = co_await copy(orders, place, long_deadline_s());
+    bool has_failed = false;
+    for (std::size_t i = 0; i < orders.size(); ++i) {
+      const int machine = placement_.machine_of(orders[i].first);
+      const auto& failure = failures[i];
+      if (!failure) owners[i]->push_back(machine);
+      if (!failure || !failed.insert(machine).second) continue;
+      has_failed = true;
+      world_->say(fmt::format("{}: {}", names_[machine], failure->what()));
+    }
+    ++(has_failed ? failed_rounds : copies);
+  }
+}
+
+Task<> Cluster::log_seats(const Placement& ring, Place place) const {
+  const std::string by = folder_name(participant_->incarnation().value());
+  std::map<int, request::Log> notes;
+  for (std::int64_t seat = 0; const int machine : ring.ring()) {
+    Event event("seated", 0);
+    event.with("by", by).with("place", seat++).with("places", std::ssize(ring.ring()));
+    event.with("rack", ring.machines()[machine].rack);
+    notes[keepers_[machine]] = {std::move(event), Sync::no, patience_s(Haste::brisk), place};
+  }
+  auto round = calls().ask_each(notes, deadline_s());
+  co_await round;
 }
 
 Task<> Cluster::shed_once(const PieceSet* stopped) {
@@ -70,7 +108,7 @@ void Cluster::choose_surplus(const Need& need, std::map<int, std::vector<PieceId
   for (const int machine : holders) {
     std::vector<int> rest = need.holders();
     std::erase(rest, machine);
-    if (!meets(need.quota, rest)) continue;
+    if (!placement_.meets(need.quota.wanted, rest)) continue;
     need.holders() = std::move(rest);
     surplus[machine].push_back({need.set->id, need.rank});
   }
@@ -123,7 +161,7 @@ Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Ori
     std::vector<const Need*> owners;
     for (const Need& need : needs) {
       for (auto planned = need.holders();;) {
-        const auto machine = next_holder(need, fallback, planned, failed);
+        const auto machine = next_holder(need, placement_, fallback, planned, failed);
         if (!machine) break;
         planned.push_back(*machine);
         const int rank = placement_.handler(need.rank, *machine);

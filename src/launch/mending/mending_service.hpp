@@ -21,7 +21,7 @@ class MendingService final : Mender::Effects {
   void advance(Time now, const Knowledge& known) { mender_.advance(now, known); }
   /// Returns whether the message was for this.
   bool receive(MemberId from, const Message& message);
-  /// For a job that has finished: deletes the copies that no start has dropped, waiting at most
+  /// For a job that has finished: deletes the empty folders of rescued copies, waiting at most
   /// `patience` for the disk. Nothing else may be called afterwards, but `is_on_disk`.
   void clear(Time patience);
   /// If so its thread may have hung with the disk, and must not be waited for.

@@ -79,6 +79,7 @@ std::uint32_t version_of(const Manifest& manifest) {
   const auto is_complex = [](const PieceSet& set) {
     return std::ranges::any_of(set.items, &Item::is_complex);
   };
+  if (manifest.saves > 0) return 10;
   if (!manifest.writers.empty()) return 9;
   if (manifest.own_files != OwnFiles::none_known) return 8;
   // Format 2 alone has the parts of series among its sets.
@@ -146,6 +147,7 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
     if (version >= 6) visit(record.summary.cut.partner_folders);
     if (version >= 8) visit(record.own_files);
     if (version >= 9) visit(record.writers);
+    if (version >= 10) visit(record.saves);
   }
 }
 

@@ -149,7 +149,7 @@ enum class OwnFiles : std::uint8_t {
 struct Manifest {
   static constexpr std::string_view kMagic = "SBXMANIF";
   static constexpr std::string_view kWhat = "manifest";
-  static constexpr std::uint32_t kLatest = 9;
+  static constexpr std::uint32_t kLatest = 10;
 
   std::string fingerprint;
   std::optional<SetId> parent;
@@ -168,6 +168,7 @@ struct Manifest {
   OwnFiles own_files = OwnFiles::none_known;  ///< At this or an earlier save. From format 8 on.
   /// The machines in whose own output folders the program had written. From format 9 on.
   std::vector<std::string> writers;
+  std::int64_t saves = 0;  ///< Of a large job, up to this one. From format 10 on.
 
   struct Part {
     SetId set;

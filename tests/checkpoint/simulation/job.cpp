@@ -10,6 +10,8 @@ namespace sbx::checkpoint::simulation {
 namespace {
 
 constexpr std::int64_t kCells = 100'000;
+/// The ledger of a result.
+constexpr std::int64_t kFinished = 1'000'000;
 
 /// Unwinds a disk job whose process has died.
 struct Died {};
@@ -158,7 +160,7 @@ Job::Job(Site& site, JobPlan plan, Observer& observer)
   std::vector<Machine> machines;
   for (const int machine : plan_.machines) {
     const std::string rack = plan_.racks.empty() ? "" : plan_.racks.substr(machine, 1);
-    machines.push_back({std::to_string(machine), rack, {}});
+    machines.push_back({std::to_string(machine), rack, {}, plan_.has_members ? machine : 0});
   }
   for (int rank = 0; rank < plan_.ranks; ++rank) {
     const auto place = static_cast<int>(std::ssize(machines) * rank / plan_.ranks);
@@ -168,7 +170,10 @@ Job::Job(Site& site, JobPlan plan, Observer& observer)
   if (site.bug == Bug::no_majority_rule) plan_.settings.forced = true;
   Settings settings = plan_.settings;
   settings.read_stage = [](std::int64_t step, std::span<const std::byte> ledger) {
-    return Stage{step, ledger.empty() ? 0 : from_bytes<std::int64_t>(ledger, "ledger")};
+    const auto given_up = ledger.empty() ? 0 : from_bytes<std::int64_t>(ledger, "ledger");
+    Stage stage{step, given_up == kFinished ? 0 : given_up};
+    stage.is_finished = given_up == kFinished;
+    return stage;
   };
   if (site.bug == Bug::one_copy) settings.copies = 1;
   coordinator_ = std::make_unique<Coordinator>(*ranks_[0], ranks_[0]->participant,
@@ -266,12 +271,22 @@ Task<> Job::extend_series(SeriesIndex& series, std::int64_t step) {
 
 Task<> Job::client() {
   try {
-    co_await work();
+    auto task = plan_.only_tends ? tend() : work();
+    co_await task;
     finished_ = true;
   } catch (const Error& error) {
     failure_ = error.what();
     note(failure_);
   }
+}
+
+Task<> Job::tend() {
+  const Cluster& cluster = coordinator_->cluster();
+  const request::Join join{{plan_.settings.vote, site_.random()}};
+  auto round = cluster.calls().ask_all(cluster.ranks(), join, cluster.deadline_s());
+  co_await round;
+  OtherRuns& others = coordinator_->other_runs();
+  while (others.has_unmaintained()) co_await others.maintain_next();
 }
 
 Task<> Job::work() {
@@ -325,6 +340,7 @@ Task<> Job::work() {
       co_await coordinator_->keep(offer(step), snapshot, plan_.settings.of_kept());
     }
     if (plan_.has_series) co_await extend_series(series[0], step);
+    if (plan_.finishes && save + 1 == plan_.saves) summary.ledger = to_bytes(kFinished);
     const double begun_s = site_.now_s();
     // GCC 12 evaluates both arms of a conditional within a `co_await`.
     const SetId state = held ? *held : offer(step);
@@ -336,6 +352,7 @@ Task<> Job::work() {
   archived_ = co_await coordinator_->drain();
   if (archived_ && plan_.settings.has_archive && newest()) observer_.archived(*this);
   co_await coordinator_->require_results();
+  if (plan_.finishes) co_await coordinator_->retire();
   if (plan_.records_end) co_await coordinator_->end();
   observer_.finished(*this);
 }

@@ -34,11 +34,14 @@ struct JobPlan {
   /// As in a loop on `end_step`: the state is offered first, and its commit waits for the results.
   bool holds_commits = false;
   bool records_end = false;
-  double stall_rate = 0;           ///< Of one rank's disk thread, just before a part is erased.
-  std::string racks;               ///< A letter for each machine of the site, or empty.
-  std::size_t most_parts = 2;      ///< Then the oldest is erased.
-  bool reads_series = true;        ///< All of it, as it starts.
-  bool starts_over = false;        ///< It gives up the steps that it has restored.
+  bool finishes = false;       ///< Its last save is a result.
+  bool only_tends = false;     ///< It opens no run, and looks after those in the stores.
+  bool has_members = false;    ///< Each machine keeps its place in the list, whichever seat it has.
+  double stall_rate = 0;       ///< Of one rank's disk thread, just before a part is erased.
+  std::string racks;           ///< A letter for each machine of the site, or empty.
+  std::size_t most_parts = 2;  ///< Then the oldest is erased.
+  bool reads_series = true;    ///< All of it, as it starts.
+  bool starts_over = false;    ///< It gives up the steps that it has restored.
   std::int64_t padding_bytes = 0;  ///< In each piece.
   double hung_after_s = 2;
   bool shared_out = false;
@@ -95,6 +98,7 @@ class Job {
   /// Runs `action` on a rank later, unless the job is dead by then.
   void later(double time_s, Rank& rank, std::function<void()> action);
   Task<> client();
+  Task<> tend();
   Task<> work();
   SetId offer(std::int64_t step);
   Task<> extend_series(SeriesIndex& series, std::int64_t step);

@@ -91,7 +91,7 @@ class PartList(_Record):
 
 class Manifest(_Record):
     def __init__(self, data: bytes) -> None:
-        super().__init__(data, b"SBXMANIF", 9)
+        super().__init__(data, b"SBXMANIF", 10)
         self._string()  # the fingerprint
         self.parent = self._set_id() if self._count() else None
         self._string()  # the ledger
@@ -123,6 +123,8 @@ class Manifest(_Record):
             self._count()  # the folder's own files
         if self._format >= 9:
             self._list(self._string)  # the machines that have some
+        if self._format >= 10:
+            self._count()  # the saves
         self._columns: list[list[int]] = []
         self.pieces = [piece for name, _ in sets for piece in self._pieces_in_columns(name)]
 

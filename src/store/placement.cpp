@@ -1,4 +1,4 @@
-#include "checkpoint/protocol/placement.hpp"
+#include "store/placement.hpp"
 
 #include <algorithm>
 #include <map>
@@ -46,23 +46,46 @@ bool Fallback::is_lost_with(const std::vector<int>& holders) const {
 }
 
 Placement::Placement(std::vector<Machine> machines)
-    : machines_(std::move(machines)), ring_(machines_.size()), place_on_ring_(machines_.size()) {
+    : machines_(std::move(machines)), seats_(machines_.size()) {
+  std::iota(seats_.begin(), seats_.end(), 0);
+  for (const int m : seats_) {
+    for (const int rank : machines_[m].ranks) {
+      machine_of_rank_.resize(std::max(rank_count(), rank + 1));
+      machine_of_rank_[rank] = m;
+    }
+  }
+  arrange_ring();
+}
+
+Placement Placement::among(std::vector<int> seats) const {
+  Placement part = *this;
+  part.seats_ = std::move(seats);
+  std::ranges::sort(part.seats_);
+  part.arrange_ring();
+  return part;
+}
+
+void Placement::arrange_ring() {
   std::map<std::string, double> rack_size;
-  for (const Machine& machine : machines_) ++rack_size[machine.rack];
+  for (const int m : seats_) ++rack_size[machines_[m].rack];
   has_racks_ = rack_size.size() > 1;
 
   std::map<std::string, double> seen;
   std::vector<double> angle(machines_.size());
-  std::iota(ring_.begin(), ring_.end(), 0);
+  ring_ = seats_;
   std::ranges::stable_sort(ring_, {}, [&](int m) { return machines_[m].member; });
   for (const int m : ring_) {
-    const Machine& machine = machines_[m];
-    angle[m] = (seen[machine.rack]++ + 0.5) / rack_size[machine.rack];
-    machine_of_rank_.resize(std::max(rank_count(), machine.ranks.back() + 1));
-    for (const int rank : machine.ranks) machine_of_rank_[rank] = m;
+    const std::string& rack = machines_[m].rack;
+    angle[m] = (seen[rack]++ + 0.5) / rack_size[rack];
   }
   std::ranges::stable_sort(ring_, {}, [&](int m) { return std::tie(angle[m], machines_[m].rack); });
+  place_on_ring_.assign(machines_.size(), 0);
   for (int place = 0; place < std::ssize(ring_); ++place) place_on_ring_[ring_[place]] = place;
+}
+
+int Placement::home_of(int saving_rank) const {
+  if (seats_.size() < machines_.size()) return seats_[saving_rank % seats_.size()];
+  return machine_of(saving_rank % rank_count());
 }
 
 void Placement::exclude(int machine) {
@@ -97,8 +120,9 @@ int Placement::best_shift(const PieceSet& set, int cost_of_shared_partners) cons
     return sums;
   };
   const int longest = std::max(static_cast<int>(ring_.size()) / 2, 1);
+  const int shortest = std::max({longest - kShiftsTried + 1, shortest_row() - 1, 1});
   int best = longest;
-  for (int shift = longest - 1; shift > std::max(longest - kShiftsTried, 0); --shift) {
+  for (int shift = longest - 1; shift >= shortest; --shift) {
     if (costs(shift) < costs(best)) best = shift;
   }
   return best;
@@ -122,12 +146,50 @@ std::set<int> Placement::partners_of(int machine, std::span<const PieceSet> sets
   return partners;
 }
 
-bool Placement::could_leave_rack(const std::vector<int>& holders,
-                                 const std::set<int>& failed) const {
-  if (!has_racks_ || holders.empty()) return false;
+int Placement::shortest_row() const {
+  return fears_neighbours_ && !has_racks_ ? static_cast<int>(ring_.size() + 1) / 2 - 1 : 0;
+}
+
+std::pair<int, int> Placement::widest_gap(const std::vector<int>& holders, int origin) const {
+  const auto size = static_cast<int>(ring_.size());
+  std::vector<int> places;
+  places.reserve(holders.size() + 1);
+  for (const int m : holders)
+    places.push_back((place_on_ring_[m] - place_on_ring_[origin] + size) % size);
+  std::ranges::sort(places);
+  places.push_back(places.front() + size);
+  std::pair<int, int> widest;
+  for (std::size_t i = 0; i < holders.size(); ++i) {
+    const int length = places[i + 1] - places[i];
+    if (length > widest.second) widest = {places[i], length};
+  }
+  return widest;
+}
+
+bool Placement::lie_apart(const std::vector<int>& holders) const {
   const auto is_outside = [&](int m) { return machines_[m].rack != machines_[holders[0]].rack; };
-  return std::ranges::none_of(holders, is_outside) &&
-         std::ranges::any_of(ring_, [&](int m) { return is_outside(m) && !failed.contains(m); });
+  if (has_racks_) return std::ranges::any_of(holders, is_outside);
+  return std::ssize(ring_) - widest_gap(holders, holders[0]).second + 1 >= shortest_row();
+}
+
+bool Placement::would_part(std::vector<int> holders, int machine) const {
+  holders.push_back(machine);
+  return lie_apart(holders);
+}
+
+bool Placement::is_exposed(const std::vector<int>& holders, const std::set<int>& failed) const {
+  if (holders.empty() || ring_.empty() || lie_apart(holders)) return false;
+  for (std::size_t tried = 0; tried < ring_.size(); ++tried) {
+    const int machine = after(holders[0], ring_.size() / 2 + tried);
+    if (!failed.contains(machine) && would_part(holders, machine)) return true;
+  }
+  return false;
+}
+
+bool Placement::meets(int copies, const std::vector<int>& holders,
+                      const std::set<int>& failed) const {
+  return std::ssize(holders) >= std::min<int>(copies, std::ssize(seats_)) &&
+         (copies < 2 || !is_exposed(holders, failed));
 }
 
 // A piece goes first to its own rank's machine.
@@ -145,37 +207,44 @@ bool Placement::groups_ranks_as(const PieceSet& set) const {
   return true;
 }
 
-std::optional<int> Placement::next_holder(int saving_rank, int shift,
-                                          const std::vector<int>& holders,
-                                          const std::set<int>& failed) const {
-  const int home = machine_of(saving_rank % rank_count());
-  const bool leaves_rack = could_leave_rack(holders, failed);
-  for (std::size_t tried = 0; !ring_.empty() && tried <= ring_.size(); ++tried) {
-    const int machine = after(home, tried == 0 ? 0 : shift + tried - 1);
-    if (leaves_rack && machines_[machine].rack == machines_[holders[0]].rack) continue;
-    if (!failed.contains(machine) && std::ranges::count(holders, machine) == 0) return machine;
+std::vector<int> Placement::group_of(int home) const {
+  const int seats = static_cast<int>(seats_.size());
+  const auto seat = static_cast<int>(std::ranges::lower_bound(seats_, home) - seats_.begin());
+  const int groups = std::max(seats / kGroupSize, 1);
+  const int group = seat % groups;
+  const int size = (seats - group + groups - 1) / groups;
+  std::vector<int> machines(size);
+  for (int i = 0; i < size; ++i) {
+    // 0, 1, -1, 2: the opposite seat comes last, since a state's second copy lies near it.
+    const int turn = i % 2 == 1 ? (i + 1) / 2 : size - i / 2;
+    machines[i] = seats_[group + groups * ((seat / groups + turn) % size)];
   }
-  return std::nullopt;
+  return machines;
 }
 
-std::optional<int> Placement::next_in_group(int saving_rank, int shift,
-                                            const std::vector<int>& holders,
-                                            const std::set<int>& failed) const {
-  const int seats = static_cast<int>(machines_.size());
-  const int groups = std::max(seats / kGroupSize, 1);
-  const int home = machine_of(saving_rank % rank_count());
-  const int group = home % groups;
-  const int size = (seats - group + groups - 1) / groups;
-  const bool leaves_rack = could_leave_rack(holders, failed);
-  for (int tried = 0; tried < size; ++tried) {
-    // 0, 1, -1, 2: the opposite seat comes last, since a state's second copy lies near it.
-    const int turn = tried % 2 == 1 ? (tried + 1) / 2 : size - tried / 2;
-    const int machine = group + groups * ((home / groups + turn) % size);
-    if (leaves_rack && machines_[machine].rack == machines_[holders[0]].rack) continue;
-    if (is_excluded(machine) || failed.contains(machine)) continue;
-    if (std::ranges::count(holders, machine) == 0) return machine;
+std::optional<int> Placement::next_holder(const Aim& aim, const std::vector<int>& holders,
+                                          const std::set<int>& failed) const {
+  if (ring_.empty()) return std::nullopt;
+  const int home = home_of(aim.saving_rank);
+  const int missing = aim.copies - static_cast<int>(holders.size());
+  const bool must_part = missing <= 1 && is_exposed(holders, failed);
+  const auto is_free = [&](int m) {
+    return !is_excluded(m) && !failed.contains(m) && std::ranges::count(holders, m) == 0;
+  };
+  const auto fits = [&](int m) { return is_free(m) && (!must_part || would_part(holders, m)); };
+  for (const int machine : aim.in_group ? group_of(home) : std::vector<int>()) {
+    if (missing > 0 ? is_free(machine) : fits(machine)) return machine;
   }
-  return next_holder(saving_rank, shift, holders, failed);
+  if (fits(after(home, 0))) return after(home, 0);
+  int first = aim.shift;
+  if (!holders.empty() && (aim.shift == 0 || holders != std::vector{after(home, 0)})) {
+    const auto [start, length] = widest_gap(holders, home);
+    first = start + length / (std::max(missing, 1) + 1);
+  }
+  for (std::size_t tried = 0; tried < ring_.size(); ++tried) {
+    if (const int machine = after(home, first + tried); fits(machine)) return machine;
+  }
+  return std::nullopt;
 }
 
 }  // namespace sbx::checkpoint

@@ -1,0 +1,357 @@
+// The part of `OtherRuns` that gives a run's pieces their copies back.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "checkpoint/protocol/anchor.hpp"
+#include "checkpoint/protocol/opened_run.hpp"
+#include "checkpoint/protocol/restore.hpp"
+
+namespace sbx::checkpoint {
+namespace {
+
+auto holders_of_lists(const std::map<int, Inventory>& inventories) {
+  std::map<SetId, std::set<int>> with_list;
+  for (const auto& [machine, inventory] : inventories) {
+    for (const SetId& set : inventory.lists) with_list[set].insert(machine);
+  }
+  return with_list;
+}
+
+std::vector<int> on_ring(const Placement& ring, std::vector<int> machines) {
+  std::erase_if(machines, [&](int machine) { return ring.is_excluded(machine); });
+  return machines;
+}
+
+}  // namespace
+
+Task<> OtherRuns::restore_copies(Opened& other) {
+  if (!other.is_in_full_view() && !can_read(other)) co_return;
+  co_await drop_needless_rescued(other);
+  const Placement ring = ring_of(other);
+  std::vector<std::pair<Manifest, Cover>> needed = co_await find_needed(other);
+  bool has_repaired = false;
+  for (auto& checkpoint : needed) {
+    other.manifest = std::move(checkpoint.first);
+    other.cover = checkpoint.second;
+    if (!is_short(other, ring) && (has_repaired || !has_rescued_to_take(other))) continue;
+    if (!std::exchange(has_repaired, true)) {
+      cluster_->world().say(fmt::format("the run of {} has lost copies, which are made again",
+                                        folder_of(*other.stores)));
+      repaired_[other.run()] = other.holders;
+    }
+    co_await repair(other, ring);
+  }
+}
+
+Task<std::vector<std::pair<Manifest, Cover>>> OtherRuns::find_needed(const Opened& other) const {
+  const Settings& settings = cluster_->settings();
+  const Manifest& best = other.manifest;
+  std::vector needed(1, std::pair(best, other.cover));
+  if (other.is_archived() || settings.stage_of(best).is_finished) co_return needed;
+  std::set<SetId> ids;
+  for (const auto& store : other.inventories)
+    ids.insert(store.second.manifests.begin(), store.second.manifests.end());
+  ids.erase(best.id());
+  std::map<SetId, Manifest> stored;
+  for (const SetId& id : ids) {
+    auto get = fetch<Manifest>(*other.stores, manifest_name(id));
+    std::optional<Manifest> older = co_await get;
+    if (older && settings.outlives(*older, best)) needed.emplace_back(*older, Cover::nothing);
+    if (older) stored.emplace(id, std::move(*older));
+  }
+  if (!quotas_of(other).is_large()) co_return needed;
+  const auto as_held = [&](Manifest manifest) {
+    other.note_holders(manifest.sets.front());
+    return manifest;
+  };
+  std::vector<Manifest> held;
+  held.reserve(stored.size());
+  for (const auto& each : stored) held.push_back(as_held(each.second));
+  const std::optional<Manifest> anchor = find_anchor(settings, as_held(best), std::move(held));
+  if (anchor && anchor->id() == best.id()) needed.front().second = Cover::nothing;
+  if (anchor && anchor->id() != best.id())
+    needed.emplace_back(stored.at(anchor->id()), Cover::nothing);
+  co_return needed;
+}
+
+bool OtherRuns::can_read(const Opened& other) const {
+  std::set<PieceId> rescued;
+  for (const auto& machine : rescued_of(other.run()))
+    rescued.insert(machine.second.begin(), machine.second.end());
+  return std::ranges::all_of(other.manifest.sets, [&](const PieceSet& set) {
+    for (int p = 0; p < std::ssize(set.pieces) && !set.is_of_series(); ++p) {
+      if (!other.holders.contains({set.id, p}) && !rescued.contains({set.id, p})) return false;
+    }
+    return true;
+  });
+}
+
+Placement OtherRuns::ring_of(const Opened& other) const {
+  const Placement& whole = cluster_->placement();
+  const std::vector<std::string>& names = other.roster.groups[0];
+  if (whole.machines().size() <= names.size()) return whole;
+  const std::set listed(names.begin(), names.end());
+  const std::set<int> unfit = unfit_machines(other);
+  std::vector<int> seats;
+  std::vector<int> rest;
+  std::map<std::string, int> rack_size;
+  const auto seat = [&](int machine) {
+    seats.push_back(machine);
+    ++rack_size[whole.machines()[machine].rack];
+  };
+  // Each run begins elsewhere, so that no machine takes the place of a lost one in them all.
+  for (std::size_t i = 0; i < whole.machines().size(); ++i) {
+    const auto machine = static_cast<int>((i + (other.run() >> 32)) % whole.machines().size());
+    if (unfit.contains(machine)) continue;
+    listed.contains(cluster_->names()[machine]) ? seat(machine) : rest.push_back(machine);
+  }
+  while (seats.size() < names.size() && !rest.empty()) {
+    const auto next = std::ranges::min_element(rest, {}, [&](int machine) {
+      return std::pair(!other.has_manifest(machine), rack_size[whole.machines()[machine].rack]);
+    });
+    seat(*next);
+    rest.erase(next);
+  }
+  return whole.among(std::move(seats));
+}
+
+Quotas OtherRuns::quotas_of(const Opened& other) const {
+  return {other.manifest, other.cover, cluster_->settings().is_large};
+}
+
+Quota OtherRuns::affordable(const Opened& other, Quota quota) {
+  return other.is_large_enough ? quota : Quota{quota.least, quota.least};
+}
+
+bool OtherRuns::is_short(const Opened& other, const Placement& ring) const {
+  const Manifest& manifest = other.manifest;
+  const Quotas quotas = quotas_of(other);
+  const std::set<int> unfit = unfit_machines(other);
+  const auto lacks = [&](const SetId& set, Quota quota) {
+    quota = affordable(other, quota);
+    // Full disks give up all the extra copies, and a machine that is gone takes only some.
+    const bool has_shed = quota.wanted > quota.least && !other.has_more_than(set, quota.least);
+    return other.has_piece(set, [&](int rank, const std::vector<int>& all) {
+      const std::vector<int> holders = on_ring(ring, all);
+      if (has_shed && std::ssize(holders) >= quota.least) return false;
+      return cluster_->next_holder({nullptr, rank, quota}, ring, {}, holders, unfit).has_value();
+    });
+  };
+  std::int64_t with_manifest = 0;
+  bool is_short = false;
+  for (const int machine : ring.ring()) {
+    with_manifest += other.has_manifest(machine) ? 1 : 0;
+    is_short |= !other.has_manifest(machine) && !unfit.contains(machine) &&
+                !cluster_->suspects().contains(machine);
+  }
+  for (const PieceSet& set : manifest.sets) is_short |= lacks(set.id, quotas.of(set));
+  auto with_list = holders_of_lists(other.inventories);
+  for (const auto& part : manifest.parts()) {
+    const Quota quota = quotas.of(*part.series);
+    const auto lists = std::ssize(with_list[part.set]);
+    is_short |= lacks(part.set, quota);
+    is_short |= lists > 0 && lists < std::min<std::int64_t>(quota.least, with_manifest);
+  }
+  return is_short;
+}
+
+Task<> OtherRuns::repair(Opened& other, const Placement& ring) const {
+  const Manifest& manifest = other.manifest;
+  const std::map<PieceId, std::vector<int>> known = other.holders;
+  const std::set<int> writable = co_await make_writable(other, ring);
+  const std::function all = [](const Manifest::Part&) { return true; };
+  co_await find_sets(other, all);
+  co_await copy_pieces(other, ring, writable, known);
+  if (std::ssize(writable) <
+      std::min<std::int64_t>(manifest.copies_of(manifest.state()), std::ssize(cluster_->names()))) {
+    cluster_->world().say(
+        fmt::format("the run of {} still LACKS copies: too few machines can take them",
+                    folder_of(*other.stores)));
+  }
+
+  // The manifest comes last, so that the next start goes on if this one is cut short.
+  std::vector<int> keepers;
+  std::vector<int> lacking;
+  for (const int machine : writable) {
+    keepers.push_back(cluster_->keepers()[machine]);
+    if (!other.has_manifest(machine)) lacking.push_back(keepers.back());
+  }
+  co_await copy_lists(other, writable);
+  // The next job is measured against these machines, and not those that the run had at first.
+  Roster roster = other.roster;
+  if (other.is_large_enough) {
+    roster.groups[0].clear();
+    for (const int machine : ring.seats()) roster.groups[0].push_back(cluster_->names()[machine]);
+    co_await cluster_->log_seats(ring, Place::other);
+  }
+  const request::PutRecord note{Place::other, kEndedName, seal(roster)};
+  auto noted = cluster_->calls().ask_all(keepers, note, cluster_->deadline_s());
+  throw_if_final(co_await noted);
+  const request::PutRecord put{Place::other, manifest_name(manifest.id()), seal(manifest)};
+  auto round = cluster_->calls().ask_all(lacking, put, cluster_->deadline_s());
+  throw_if_final(co_await round);
+  request::Log log{Event("copies_restored", manifest.id().step), Sync::with_name};
+  log.event->with("checkpoint", set_name(manifest.id()));
+  log.place = Place::other;
+  auto logged = cluster_->calls().ask_all(lacking, log, cluster_->deadline_s());
+  co_await logged;
+}
+
+std::set<int> OtherRuns::unfit_machines(const Opened& other) const {
+  std::set<int> unfit;
+  for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
+    const bool is_its =
+        other.inventories.contains(m) || other.outdated.contains(m) || !other.stores->contains(m);
+    if (!is_its || cluster_->placement().is_excluded(m)) unfit.insert(m);
+  }
+  return unfit;
+}
+
+Task<std::set<int>> OtherRuns::make_writable(Opened& other, const Placement& ring) const {
+  const std::set<int> unfit = unfit_machines(other);
+  std::vector<int> keepers;
+  for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
+    if (!unfit.contains(m) && (!ring.is_excluded(m) || rescued_of(other.run()).contains(m)))
+      keepers.push_back(cluster_->keepers()[m]);
+  }
+  const std::string folder = folder_of(*other.stores);
+  const request::ClaimOther request{folder.empty() ? "" : folder + '\n'};
+  auto round = cluster_->calls().ask_all(keepers, request, cluster_->deadline_s());
+  const auto replies = co_await round;
+  throw_if_final(replies);
+  std::set<int> writable;
+  std::vector<int> takers;
+  for (const auto& reply : replies) {
+    if (reply.error) continue;
+    writable.insert(cluster_->placement().machine_of(reply.rank));
+    if (reply.value > 0) takers.push_back(reply.rank);
+  }
+  if (const bool is_its = co_await inspect(other, takers); !is_its)
+    throw Error(Exit::halted, "a later start has taken it");
+  co_return writable;
+}
+
+Task<> OtherRuns::copy_lists(const Opened& other, std::set<int> writable) const {
+  auto with_list = holders_of_lists(other.inventories);
+  for (const PieceSet& set : std::span(other.sets).subspan(other.manifest.sets.size())) {
+    std::vector<int> without;
+    for (const int machine : writable) {
+      if (!with_list[set.id].contains(machine)) without.push_back(cluster_->keepers()[machine]);
+    }
+    const request::PutRecord put{Place::other, list_name(set.id), seal(PartList::of(set))};
+    auto round = cluster_->calls().ask_all(without, put, cluster_->deadline_s());
+    throw_if_final(co_await round);
+  }
+}
+
+Task<> OtherRuns::copy_pieces(Opened& other, const Placement& ring, std::set<int> writable,
+                              const std::map<PieceId, std::vector<int>>& known) const {
+  std::set<int> failed;
+  for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
+    if (!writable.contains(m)) failed.insert(m);
+  }
+  // Nobody has checked the copies that have just come in, so their pieces are read.
+  const Quotas quotas = quotas_of(other);
+  std::vector<Need> needs;
+  std::vector<Need> trusted;
+  for (PieceSet& set : other.sets) {
+    for (Need& need : needs_of(set, affordable(other, quotas.of(set)))) {
+      const auto held = known.find({set.id, need.rank});
+      const bool is_known = held != known.end() && held->second == need.holders();
+      (is_known ? trusted : needs).push_back(std::move(need));
+    }
+  }
+  co_await cluster_->check(needs, Reading::cached, Place::other);
+  std::ranges::move(trusted, std::back_inserter(needs));
+  for (Need& need : needs) {
+    std::ranges::copy_if(need.holders(), std::back_inserter(need.donors),
+                         [&](int machine) { return ring.is_excluded(machine); });
+    need.holders() = on_ring(ring, need.holders());
+  }
+  co_await cluster_->top_up(needs, Place::other, ring, std::move(failed));
+  for (const Need& need : needs) {
+    if (!need.holders().empty()) other.holders[{need.set->id, need.rank}] = need.holders();
+  }
+}
+
+const OtherRuns::PiecesByMachine& OtherRuns::rescued_of(std::uint64_t run) const {
+  static const PiecesByMachine kNone;
+  const auto found = rescued_.find(run);
+  return found == rescued_.end() ? kNone : found->second;
+}
+
+bool OtherRuns::has_rescued_to_take(const Opened& other) const {
+  const std::set<int> unfit = unfit_machines(other);
+  return std::ranges::any_of(rescued_of(other.run()),
+                             [&](const auto& machine) { return !unfit.contains(machine.first); });
+}
+
+Task<> OtherRuns::list_rescued(Haste haste) {
+  const request::ListRescued ask{cluster_->patience_s(haste)};
+  auto round = cluster_->calls().ask_all(cluster_->claimed_keepers(), ask, cluster_->deadline_s());
+  const auto replies = co_await round;
+  rescued_.clear();
+  for (const auto& reply : replies) {
+    const int machine = cluster_->placement().machine_of(reply.rank);
+    for (const RunPiece& piece : reply.value) rescued_[piece.run][machine].push_back(piece.id);
+  }
+}
+
+Task<> OtherRuns::drop_rescued(std::uint64_t run, IsNeedless is_needless) {
+  std::map<int, request::DropRescued> drops;
+  PiecesByMachine left;
+  for (const auto& machine : rescued_of(run)) {
+    for (const PieceId& piece : machine.second) {
+      if (!is_needless(machine.first, piece)) {
+        left[machine.first].push_back(piece);
+        continue;
+      }
+      request::DropRescued& drop = drops[cluster_->keepers()[machine.first]];
+      drop.run = run;
+      drop.pieces.push_back(piece);
+    }
+  }
+  rescued_[run] = std::move(left);
+  auto round = cluster_->calls().ask_each(drops, cluster_->deadline_s());
+  co_await round;
+}
+
+Task<> OtherRuns::drop_needless_rescued(const Opened& other) {
+  Retention listed;
+  retain(listed, other.manifest);
+  const std::set sets(listed.pieces.begin(), listed.pieces.end());
+  const int copies = std::max(other.manifest.copies_of(other.manifest.state()), 2);
+  const IsNeedless is_needless = [&](int machine, const PieceId& piece) {
+    const std::vector<int> holders = other.holders_of(piece);
+    if (std::ssize(holders) >= copies || std::ranges::count(holders, machine) > 0) return true;
+    // The run has deleted the set since.
+    return other.is_in_full_view() && piece.set < other.manifest.id() &&
+           !sets.contains(piece.set) && !other.has_more_than(piece.set, 0);
+  };
+  co_await drop_rescued(other.run(), is_needless);
+}
+
+Task<> OtherRuns::tidy_rescued(std::set<SetId> spared) {
+  if (!cluster_->settings().has_members) co_return;
+  co_await list_rescued(Haste::brisk);
+  const bool has_others = rescued_.size() > rescued_.count(cluster_->run());
+  const IsNeedless is_needless = [&](int /*machine*/, const PieceId& piece) {
+    return !spared.contains(piece.set);
+  };
+  co_await drop_rescued(cluster_->run(), is_needless);
+  if (!has_others) co_return;
+  const std::vector<Stores> runs = co_await list();
+  for (const Stores& stores : runs) {
+    if (!rescued_.contains(stores.begin()->second.address.owner.run())) continue;
+    try {
+      const std::optional<Opened> other = co_await open(stores);
+      if (other && other->is_at_rest()) co_await drop_needless_rescued(*other);
+    } catch (const Error& error) {
+      cluster_->world().say(
+          fmt::format("the run of {} keeps spare copies: {}", folder_of(stores), error.what()));
+    }
+  }
+}
+
+}  // namespace sbx::checkpoint

@@ -1,0 +1,42 @@
+#include "store/quota.hpp"
+
+namespace sbx::checkpoint {
+namespace {
+
+/// The fewest that any was saved with, or 0 if it has no kept set.
+int copies_of_kept_sets(const Manifest& manifest) {
+  std::optional<int> fewest;
+  for (const PieceSet& set : std::span(manifest.sets).subspan(1)) {
+    if (set.is_of_series()) continue;
+    const int copies = manifest.copies_of(set);
+    fewest = std::min(fewest.value_or(copies), copies);
+  }
+  return fewest.value_or(0);
+}
+
+}  // namespace
+
+Quotas::Quotas(const Manifest& manifest, Cover cover, bool may_be_large)
+    : manifest_(&manifest),
+      cover_(cover),
+      is_large_(manifest.saves > 0 ||
+                (may_be_large && copies_of_kept_sets(manifest) >= kGroupSize)) {}
+
+Quota Quotas::of(const PieceSet& set) const {
+  if (set.is_of_series()) return of(*manifest_->series_named(set.items[0].name));
+  const int saved = manifest_->copies_of(set);
+  int wanted = saved;
+  if (set.id == manifest_->state().id && cover_ == Cover::nothing) {
+    if (outlives_two(saved, manifest_->machines.size())) wanted = saved + 1;
+    if (is_large_) wanted = std::max({saved, kGroupSize, copies_of_kept_sets(*manifest_)});
+  }
+  return {wanted, manifest_->least_copies_of(set)};
+}
+
+Quota Quotas::of(const SeriesIndex& series) const {
+  const bool has_fourth = is_large_ && cover_ != Cover::archive && !series.has_own_copies &&
+                          series.copies == kGroupSize - 1;
+  return {has_fourth ? kGroupSize : series.copies, manifest_->least_copies_of(series)};
+}
+
+}  // namespace sbx::checkpoint

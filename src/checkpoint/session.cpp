@@ -40,7 +40,7 @@ Session::Session(MPI_Comm comm, const Environment& environment)
       step_began_s_(visited_s_),
       hook_([this] { return progress(); }) {
   machines_ = comm_.all_reduce(std::ssize(gathered_), MPI_MAX);
-  settings_.is_large = !settings_.has_archive && settings_.copies > 1 &&
+  settings_.is_large = settings_.copies > 1 &&
                        machines_ >= std::max<std::int64_t>(environment.large_from, kGroupSize);
   settings_.first_owner = FirstSight::take(environment.roots[Place::out]);
   if (comm_.rank() != 0) return;

@@ -3,14 +3,6 @@
 namespace sbx::checkpoint {
 namespace {
 
-/// Whether a start could go back from `later` to `earlier`, and end with the same result.
-bool precedes(const Settings& settings, const Manifest& earlier, const Manifest& later) {
-  return earlier.id().incarnation.run() == later.id().incarnation.run() &&
-         earlier.id() <= later.id() && earlier.id().step <= later.id().step &&
-         earlier.fingerprint == later.fingerprint &&
-         settings.steps_given_up(earlier) == settings.steps_given_up(later);
-}
-
 /// The mean over its pieces, or 0 if one has none.
 double mean_copies(const PieceSet& set) {
   double copies = 0;
@@ -22,6 +14,13 @@ double mean_copies(const PieceSet& set) {
 }
 
 }  // namespace
+
+bool precedes(const Settings& settings, const Manifest& earlier, const Manifest& later) {
+  return earlier.id().incarnation.run() == later.id().incarnation.run() &&
+         earlier.id() <= later.id() && earlier.id().step <= later.id().step &&
+         earlier.fingerprint == later.fingerprint &&
+         settings.steps_given_up(earlier) == settings.steps_given_up(later);
+}
 
 bool is_anchor_due(const Settings& settings, const Manifest& anchor, const Manifest& newest) {
   return !newest.parent || !precedes(settings, anchor, newest) || anchor.saves == 0 ||

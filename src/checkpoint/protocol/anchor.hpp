@@ -10,8 +10,12 @@ namespace sbx::checkpoint {
 /// The anchor is fewer than this many saves behind the newest checkpoint.
 inline constexpr std::int64_t kSavesPerAnchor = 8;
 
-/// Whether `newest` should replace the anchor. The manifests count the saves, since a restart
-/// would forget them, and the steps between two of them vary.
+/// Whether a start could go back from `later` to `earlier`, and end with the same result.
+bool precedes(const Settings& settings, const Manifest& earlier, const Manifest& later);
+
+/// Whether `newest` should replace the anchor, or an archived checkpoint that stands for one. The
+/// manifests count the saves, since a restart would forget them, and the steps between two of them
+/// vary.
 bool is_anchor_due(const Settings& settings, const Manifest& anchor, const Manifest& newest);
 
 /// Which of the checkpoints that a start has found was the anchor of the one that it has

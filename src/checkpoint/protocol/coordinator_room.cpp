@@ -23,7 +23,8 @@ Task<> Coordinator::retire() {
     co_await prune();
   }
   if (!newest_ || !cluster_.settings().stage_of(*newest_).is_finished) co_return;
-  if (!is_archived) co_await spread_state();
+  auto copies = is_archived ? take_back_spread() : spread_state();
+  co_await copies;
   if (std::exchange(anchor_, {})) co_await prune();
   if (saved_count_ > 0 && cluster_.settings().stage_of(newest_.value()).has_no_results)
     co_await other_runs_.drop_fallbacks();
@@ -31,6 +32,21 @@ Task<> Coordinator::retire() {
 
 Task<> Coordinator::spread_state() {
   if (cluster_.spreads_results()) co_await spread(newest_.value().state().id);
+}
+
+Task<> Coordinator::take_back_spread() {
+  const SetId id = newest_.value().state().id;
+  const auto spread = spread_.extract(id);
+  if (!spread) co_return;
+  const PieceSet counted = replicas_.find(id);
+  std::map<int, std::vector<PieceId>> surplus;
+  for (int p = 0; p < std::ssize(counted.pieces); ++p) {
+    for (const int machine : spread.mapped().pieces[p].holders) {
+      if (std::ranges::count(counted.pieces[p].holders, machine) == 0)
+        surplus[machine].push_back({id, p});
+    }
+  }
+  if (!surplus.empty()) co_await cluster_.delete_copies(std::move(surplus), Place::machine);
 }
 
 Task<bool> Coordinator::spread(SetId id) {
@@ -49,11 +65,31 @@ Task<bool> Coordinator::spread(SetId id) {
   co_return is_spread;
 }
 
+Task<bool> Coordinator::mend_anchor() {
+  std::vector<SetId> sets;
+  for (const PieceSet& set : anchor_.value().sets) {
+    if (spread_.contains(set.id)) sets.push_back(set.id);
+  }
+  for (const SetId& id : sets) {
+    if (const bool is_spread = co_await spread(id); !is_spread) co_return false;
+  }
+  co_return anchor_.has_value();
+}
+
 Task<> Coordinator::tend_anchor() {
   if (expects_restart_) co_return;
+  const auto is_recent = [this](const std::optional<Manifest>& checkpoint) {
+    return checkpoint && !is_anchor_due(cluster_.settings(), *checkpoint, newest_.value());
+  };
+  if (const auto& archived = archiver_.value().last_whole(); is_recent(archived)) {
+    if (!anchor_ || (is_recent(anchor_) && anchor_->id() > archived->id())) co_return;
+    anchor_.reset();
+    co_await prune();
+    co_return;
+  }
   const double began_s = cluster_.world().now_s();
-  bool holds = anchor_ && !is_anchor_due(cluster_.settings(), *anchor_, newest_.value());
-  if (holds && !is_anchor_mended_) holds = is_anchor_mended_ = co_await spread(anchor_->state().id);
+  bool holds = is_recent(anchor_);
+  if (holds && !is_anchor_mended_) holds = is_anchor_mended_ = co_await mend_anchor();
   if (holds || cluster_.is_lean()) co_return;
   const bool is_spread = co_await spread(newest_.value().state().id);
   // A stop may have to wait for this, and then for its own save.

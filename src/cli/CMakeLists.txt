@@ -14,6 +14,6 @@ function(sbx_commands)
   target_link_libraries(sbx_cli PRIVATE ${ARG_LINK})
 endfunction()
 
-sbx_commands(SOURCES checkpoint_report.cpp events.cpp logged_saves.cpp ls.cpp verify.cpp
+sbx_commands(SOURCES checkpoint_report.cpp copy_judge.cpp events.cpp logged_saves.cpp ls.cpp verify.cpp
   LINK sbx_reader)
 sbx_commands(SOURCES launch_commands.cpp status.cpp LINK sbx_launch sbx_store)

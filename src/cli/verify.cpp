@@ -6,6 +6,7 @@
 
 #include "cli/checkpoint_report.hpp"
 #include "cli/command.hpp"
+#include "cli/copy_judge.hpp"
 #include "cli/logged_saves.hpp"
 #include "series/steps.hpp"
 #include "store/run_archive.hpp"
@@ -41,8 +42,8 @@ Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint,
                 const LoggedSaves& logged, const std::optional<Share>& share) {
   Json json = describe(catalog, checkpoint);
   std::vector<Catalog::Copy> damaged = checkpoint.damaged_manifests;
-  for (const char* key :
-       {"missing", "missing_of_series", "short_of_copies", "missing_here", "missing_in_archive"}) {
+  for (const char* key : {"missing", "missing_of_series", "short_of_copies", "exposed",
+                          "missing_here", "missing_in_archive"}) {
     json[key] = Json::array();
   }
   const bool is_archived = checkpoint.manifest_copies.archived > 0;
@@ -63,16 +64,16 @@ Json verify_one(const Catalog& catalog, const Catalog::Checkpoint& checkpoint,
     note(manifest_name(checkpoint.id), checkpoint.manifest_copies, majority, false);
     for (const auto& [id, good] : checkpoint.list_copies) note(list_name(id), good, majority, true);
     std::set<std::string> read;
+    const CopyJudge judge(catalog, checkpoint, logged);
     for (const PieceSet& set : manifest.sets) {
-      const int saved = logged.has_shed ? manifest.least_copies_of(set) : manifest.copies_of(set);
-      const int wanted =
-          std::min(std::max(saved, set.is_of_series() ? 0 : logged.copies), machines);
+      const int wanted = judge.wanted(set);
       for (int p = 0; p < std::ssize(set.pieces); ++p) {
         const Catalog::Piece piece = catalog.read(set, p);
         const std::string name = checkpoint::piece_name({set.id, p});
         std::ranges::copy(piece.damaged, std::back_inserter(damaged));
         good_copies += piece.good_copies.total();
         note(name, piece.good_copies, wanted, set.is_of_series());
+        if (wanted > 1 && judge.are_exposed(piece.holders)) json["exposed"].push_back(name);
         if (share && piece.good_copies.on_machines > 0) read.insert(name);
       }
     }
@@ -183,6 +184,7 @@ std::string fault_of_machines(const Catalog& catalog, const Json& checkpoints,
     if (is_share) continue;
     if (!one["restorable"] || !one["missing_of_series"].empty()) return "files are missing";
     if (!one["short_of_copies"].empty()) return "too few copies";
+    if (!one["exposed"].empty()) return "one rack, or a few neighbours, have all copies of a piece";
   }
   return "";
 }
@@ -217,6 +219,9 @@ void print_one(const Json& checkpoint) {
   }
   if (const int count = checkpoint.value("erased_parts", 0); count > 0) {
     fmt::print("  {} parts of series were erased after the run's end\n", count);
+  }
+  if (const auto count = checkpoint["exposed"].size(); count > 0) {
+    fmt::print("  {} pieces have their copies too close together\n", count);
   }
   if (const auto count = checkpoint["missing_of_series"].size(); count > 0) {
     fmt::print("  {} files of series have no good copy in these stores\n", count);

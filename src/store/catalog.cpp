@@ -22,6 +22,13 @@ Catalog::Catalog(const StoredRun& run) : name_(run.name()) {
     const Inventory inventory = Store(*files_, root).inventory();
     add_files({.store = root, .name = {}, .is_backup = true}, inventory, found);
   }
+  for (const Path& folder : run.rescued) {
+    for (const std::string& name : files_->list(folder)) {
+      if (const auto id = parse_piece_name(name))
+        pieces_[*id].push_back(
+            {.store = folder, .name = name, .is_backup = true, .is_rescued = true});
+    }
+  }
   for (const SetId& id : holdings_.candidates()) {
     if (found.contains(id)) checkpoints_.emplace_back(std::move(found[id])).id = id;
   }
@@ -108,6 +115,7 @@ void Catalog::add_files(const Copy& place, const Inventory& inventory,
 
 std::optional<Buffer> Catalog::read_file(const Copy& copy, std::int64_t most_bytes) const {
   try {
+    if (copy.is_rescued) return files_->read(copy.store / copy.name, 0, most_bytes);
     return Store(*files_, copy.store).read(copy.name, 0, most_bytes);
   } catch (const std::system_error& error) {
     return is_gone(error.code()) ? std::nullopt : std::optional(Buffer());
@@ -168,11 +176,14 @@ Catalog::Piece Catalog::read(const PieceSet& set, int saving_rank, Copies wanted
   const auto copies = pieces_.find({set.id, saving_rank});
   if (copies == pieces_.end()) return piece;
   for (const Copy& copy : copies->second) {
+    // These come last, and count for no promise.
+    if (copy.is_rescued && piece.good_copies.total() > 0) break;
     auto bytes = read_file(copy, entry.size + 1);
     if (!bytes) continue;
     if (std::ssize(*bytes) == entry.size && piece_checksum(*bytes) == entry.checksum) {
       piece.file = std::move(*bytes);
       piece.good_copies.add(copy);
+      if (!copy.is_archived && !copy.is_backup) piece.holders.push_back(copy.store);
       if (wanted == Copies::first_good) break;
     } else {
       piece.damaged.push_back(copy);

@@ -23,7 +23,8 @@ class Catalog {
     Path store;
     std::string name;
     bool is_archived = false;
-    bool is_backup = false;  ///< It can be read, but is no further copy.
+    bool is_backup = false;   ///< It can be read, but is no further copy.
+    bool is_rescued = false;  ///< A backup too. `store` is then the folder that has the file.
   };
   /// The copies of one file.
   struct Count {
@@ -48,6 +49,7 @@ class Catalog {
   struct Piece {
     Buffer file;  ///< Empty if no copy is good.
     Count good_copies;
+    std::vector<Path> holders;  ///< The machines' stores among those.
     std::vector<Copy> damaged;
   };
 

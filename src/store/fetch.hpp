@@ -48,7 +48,7 @@ struct Fetched {
   static auto fields(auto& s) { return std::tie(s.files, s.witnesses, s.rescued); }
 };
 
-/// Adds them to `own`, which is the store of the output `folder`.
+/// Adds them to `own`, which is the store of the output `folder`, with what the nodes have rescued.
 Fetched fetch_run(const Store& own, const Path& folder, const Members& members,
                   const Wanted& wanted);
 

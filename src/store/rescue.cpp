@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "store/format/piece.hpp"
 #include "store/store_finder.hpp"
 
 namespace sbx::checkpoint {
@@ -53,10 +54,14 @@ void Rescue::list_store(const Path& root, std::vector<HeldPiece>& held) {
   const Inventory inventory = store.inventory();
   const std::uint64_t run = inventory.owner.run();
   if (!inventory.pieces.empty()) roots_[run] = root;
-  std::map<SetId, int> copies = copies_by_set(store, inventory);
-  const bool is_new = !roster && inventory.manifests.empty();
-  for (const PieceId& id : inventory.pieces)
-    held.push_back({{run, id}, is_new ? kCopiesOfRepaired : copies[id.set], is_under_way});
+  const std::map<SetId, int> copies = copies_by_set(store, inventory);
+  for (const PieceId& id : inventory.pieces) {
+    // A start deletes the unlisted pieces of earlier ones before it writes its roster.
+    const bool is_unsaved = roster && roster->start.incarnation == id.set.incarnation;
+    const int unlisted = is_unsaved ? 0 : kCopiesOfRepaired;
+    held.push_back(
+        {{run, id}, copies.contains(id.set) ? copies.at(id.set) : unlisted, is_under_way});
+  }
 }
 
 std::vector<HeldPiece> Rescue::list() {
@@ -109,6 +114,26 @@ void Rescue::write(const RunPiece& piece, std::int64_t offset, std::span<const s
     files_->rename(draft, folder / piece_name(piece.id));
     // The node's vote has made the store's own folder durable.
     for (const Path& level : {folder, folder.parent_path(), base_}) files_->sync_folder(level);
+  } catch (const std::system_error&) {
+    files_->remove(draft);
+    throw;
+  }
+}
+
+void Rescue::copy_in(const RunPiece& piece, FileSystem& files, const Path& base) const {
+  const std::string name = piece_name(piece.id);
+  const Path folder = rescued_folder(base_, piece.run);
+  const Path draft = folder / draft_name(name, 0);
+  files_->make_folder(folder);
+  files_->remove(draft);
+  try {
+    for (std::int64_t offset = 0;; offset += kSegmentBytes) {
+      const Buffer bytes =
+          files.read(rescued_folder(base, piece.run) / name, offset, kSegmentBytes);
+      files_->write_and_sync(draft, offset, bytes);
+      if (std::ssize(bytes) < kSegmentBytes) break;
+    }
+    files_->rename(draft, folder / name);
   } catch (const std::system_error&) {
     files_->remove(draft);
     throw;

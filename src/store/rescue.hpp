@@ -23,7 +23,7 @@ struct RunPiece {
 
 struct HeldPiece {
   RunPiece piece;
-  std::int32_t copies = 0;  ///< Those that it was saved with, or 0 if no manifest here lists it.
+  std::int32_t copies = 0;  ///< Those that it was saved with, or 0 if its save has not counted.
   bool is_urgent = true;    ///< False if its run has ended well.
   static auto fields(auto& s) { return std::tie(s.piece, s.copies, s.is_urgent); }
 };
@@ -40,6 +40,8 @@ class Rescue {
   /// One piece at a time, from offset 0 on. It appears, whole and durable, with its last bytes.
   void write(const RunPiece& piece, std::int64_t offset, std::span<const std::byte> bytes,
              bool is_last) const;
+  /// Copies a piece that the node with the store `base` has rescued. This machine's may be at work.
+  void copy_in(const RunPiece& piece, FileSystem& files, const Path& base) const;
   /// Deletes the folders that have no piece left. A node cannot tell whether a piece is the last
   /// copy, so only the ranks take or drop one.
   void clear() const;

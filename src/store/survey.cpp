@@ -11,6 +11,7 @@
 #include "sbx/error.hpp"
 #include "store/earlier_results.hpp"
 #include "store/reassignment.hpp"
+#include "store/rescue.hpp"
 #include "store/store_finder.hpp"
 
 namespace sbx::checkpoint {
@@ -378,6 +379,15 @@ Survey::Survey(const std::vector<Path>& paths, const char* marker, SetAside asid
   std::ranges::stable_sort(stores, {}, [](const Found& store) { return store.folders.empty(); });
   for (const Found& store : stores) {
     if (store.ids.empty()) place_blank(store, runs_);
+  }
+  for (const Path& folder : visited) {
+    if (folder.parent_path().filename() != kRescuedFolder) continue;
+    const auto is_of = [&](std::uint64_t id) {
+      return folder == rescued_folder(folder.parent_path().parent_path(), id);
+    };
+    for (StoredRun& run : runs_) {
+      if (std::ranges::any_of(run.ids, is_of)) run.rescued.insert(folder);
+    }
   }
   std::ranges::stable_sort(runs_, {}, &StoredRun::name);
 }

@@ -28,6 +28,7 @@ struct StoredRun {
   std::int64_t reach = -1;  ///< The step of its furthest manifest.
   /// Second stores of its machines. They add no copies, but any may be the one that a job will use.
   std::set<Path> backups;
+  std::set<Path> rescued;  ///< Folders with the copies that nodes have made of its pieces.
 
   bool has(Role role) const;
   /// What to call it, and to give `--folder`.

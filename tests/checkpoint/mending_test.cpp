@@ -23,7 +23,8 @@ using launch::Time;
 /// A node for each machine, which all run ranks.
 class Nodes {
  public:
-  Nodes(Site& site, int ranks) : site_(site) {
+  /// `racks` has a letter for each machine, or none.
+  Nodes(Site& site, int ranks, std::string racks = "") : site_(site), racks_(std::move(racks)) {
     settings_.members.resize(site.machines.size());
     settings_.ranks = ranks;
     for (MemberId member = 0; member < settings_.size(); ++member) {
@@ -79,7 +80,8 @@ class Nodes {
         : all(owner),
           self(member),
           rescue(all.site_.machines[self].disk, "/a/store"),
-          mender(all.settings_, self, *this) {}
+          mender(all.settings_, self, all.racks_.empty() ? "" : all.racks_.substr(self, 1), *this) {
+    }
 
     void carry(MemberId to, const std::function<void(Node&)>& arrive) {
       peers.insert(to);
@@ -136,6 +138,7 @@ class Nodes {
   }
 
   Site& site_;
+  std::string racks_;
   launch::Settings settings_;
   launch::Knowledge known_;
   std::vector<std::shared_ptr<Node>> nodes_;
@@ -231,6 +234,35 @@ TEST(Mending, CopiesOnlyWhatWasLostAndEachNodeTalksToFew) {
     EXPECT_EQ(nodes.copies_made, lost);
   }
   EXPECT_LE(nodes.most_peers(), 30);
+}
+
+TEST(Mending, PutsEachCopyBeyondTheRackOrTheNeighboursOfTheOther) {
+  constexpr int kMachines = 16;
+  for (const std::string racks : {"", "aabbaabbaabbaabb", "aaaaaaaaaaaaabbb"}) {
+    Schedule schedule(1, kMachines, 0);
+    Site& site = schedule.site();
+    put_under_nodes(schedule);
+    schedule.plan.racks = racks;
+    schedule.plan.ranks = 4 * kMachines;
+    const SetId newest = schedule.run().newest().value().id();
+    Nodes nodes(site, schedule.plan.ranks, racks);
+    for (const int lost : {14, 3, 8}) {
+      schedule.wipe(lost);
+      nodes.replace(lost);
+      nodes.vote_and_run_for(10);
+    }
+    std::map<std::string, std::vector<int>> holders;
+    for (int m = 0; m < kMachines; ++m) {
+      for (const std::string& name : site.machines[m].disk.file_names()) holders[name].push_back(m);
+    }
+    for (int rank = 0; rank < schedule.plan.ranks; ++rank) {
+      const std::vector<int>& pair = holders[piece_name({newest, rank})];
+      ASSERT_EQ(pair.size(), 2);
+      const int row = std::min(pair[1] - pair[0], kMachines - pair[1] + pair[0]) + 1;
+      EXPECT_TRUE(racks.empty() ? row >= kMachines / 2 - 1 : racks[pair[0]] != racks[pair[1]])
+          << pair[0] << " and " << pair[1] << " of " << racks;
+    }
+  }
 }
 
 TEST(Mending, CoversAFinishedRunBesideAnother) {

@@ -27,6 +27,10 @@ std::vector<int> on_ring(const Placement& ring, std::vector<int> machines) {
 
 Task<> OtherRuns::restore_copies(Opened& other) {
   if (!other.is_in_full_view() && !can_read(other)) co_return;
+  // To a small job on a few of the run's machines, only an empty one shows a loss.
+  const auto has_manifest = [&](int machine) { return other.has_manifest(machine); };
+  if (!other.is_large_enough && std::ranges::all_of(cluster_->placement().ring(), has_manifest))
+    co_return;
   co_await drop_needless_rescued(other);
   const Placement ring = ring_of(other);
   std::vector<std::pair<Manifest, Cover>> needed = co_await find_needed(other);

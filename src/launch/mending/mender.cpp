@@ -10,7 +10,7 @@ using Kind = CensusNote::Kind;
 
 constexpr std::size_t kFanOut = 8;
 /// A lost machine's pieces go to this many others for each holder, so that no one disk paces them.
-constexpr std::size_t kTakers = 4;
+constexpr int kTakers = 4;
 /// Only a hung disk uses them up, since the next view leaves out a source that has died.
 constexpr int kTriesOfASource = 9;
 
@@ -33,6 +33,15 @@ std::vector<MemberId> Mender::children(const Census& census) const {
   return {all.begin(), all.end()};
 }
 
+checkpoint::Placement Mender::ring_of(const Census& census) {
+  std::vector<checkpoint::Machine> machines;
+  for (int place = 0; const MemberId member : census.active) {
+    const auto rack = census.racks.find(member);
+    machines.push_back({{}, rack == census.racks.end() ? "" : rack->second, {place++}, member});
+  }
+  return checkpoint::Placement(std::move(machines));
+}
+
 void Mender::advance(Time now, const Knowledge& known) {
   now_ = now;
   const View& view = known.view;
@@ -43,6 +52,7 @@ void Mender::advance(Time now, const Knowledge& known) {
     const bool is_restart = !view.cause.empty() && known.roll_call.survivors.size() > 0;
     if (is_restart && view.active.contains(self_) && !known.view_is_history()) {
       census_ = Census{view.id(), view.active.list(), now};
+      if (!rack_.empty()) census_->racks[self_] = rack_;
       effects_.list(view.id());
     }
   }
@@ -73,6 +83,9 @@ void Mender::post(Census& census, MemberId to, CensusNote note) {
   note.view = census.view;
   note.number = ++notes_;
   note.hung = census.hung;
+  if (note.kind == Kind::counted || note.kind == Kind::complete) {
+    for (const auto& [member, rack] : census.racks) note.racks.push_back({member, rack});
+  }
   if (to == self_) return to_self_.push_back(std::move(note));
   effects_.send(to, note);
   // The first often comes before the view does.
@@ -108,6 +121,7 @@ void Mender::receive(MemberId from, const CensusNote& note) {
 
 void Mender::hear(Census& census, MemberId from, const CensusNote& note) {
   census.hung.merge(note.hung);
+  for (const auto& [member, rack] : note.racks) census.racks[member] = rack;
   switch (note.kind) {
     case Kind::holdings:
       for (const auto& [piece, copies, is_urgent] : note.held) {
@@ -150,17 +164,27 @@ void Mender::report_if_counted(Census& census) {
 }
 
 void Mender::order_copies(Census& census) {
-  const std::size_t size = census.active.size();
+  const checkpoint::Placement ring = ring_of(census);
+  const auto size = static_cast<int>(census.active.size());
+  std::set<int> hung;
+  for (int place = 0; place < size; ++place) {
+    if (census.hung.contains(census.active[place])) hung.insert(place);
+  }
   std::map<MemberId, CensusNote> notes;
   for (auto& [piece, record] : census.records) {
-    std::set<MemberId> planned = record.takers;
-    planned.insert(record.holders.begin(), record.holders.end());
-    // Far from the holder, since neighbours in the list tend to fail together.
-    const std::size_t first = place_of(census, *record.holders.begin()) + size / 2 +
-                              static_cast<std::size_t>(piece.id.rank) % kTakers;
-    for (std::size_t tried = 0; tried < size && std::ssize(planned) < record.copies; ++tried) {
-      const MemberId taker = census.active[(first + tried) % size];
-      if (census.hung.contains(taker) || !planned.insert(taker).second) continue;
+    std::vector<int> planned;
+    for (const MemberId member : record.holders) record.takers.erase(member);
+    for (const auto* members : {&record.holders, &record.takers}) {
+      for (const MemberId member : *members)
+        planned.push_back(static_cast<int>(place_of(census, member)) % size);
+    }
+    // A team's pieces lie on a ring of its own, so only one that has lost a copy gets another.
+    const int shift = std::max(size / 2 - 1, 1) + piece.id.rank % kTakers;
+    while (std::ssize(planned) < record.copies) {
+      const auto place = ring.next_holder({planned.front(), record.copies, shift}, planned, hung);
+      if (!place) break;
+      planned.push_back(*place);
+      const MemberId taker = census.active[*place];
       record.takers.insert(taker);
       notes[taker].orders.push_back(
           {piece, {record.holders.begin(), record.holders.end()}, record.is_urgent});

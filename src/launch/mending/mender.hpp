@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "launch/membership/knowledge.hpp"
+#include "store/placement.hpp"
 #include "store/rescue.hpp"
 
 namespace sbx::launch {
@@ -25,6 +26,11 @@ inline constexpr std::int64_t kChunkBytes = 256 << 10;
 
 /// Sent again until it is acknowledged.
 struct CensusNote {
+  struct Rack {
+    MemberId member = kNobody;
+    std::string name;
+    static auto fields(auto& s) { return std::tie(s.member, s.name); }
+  };
   enum class Kind : std::uint8_t { holdings, counted, complete, orders, ack, last = ack };
   struct Order {
     RunPiece piece;
@@ -37,10 +43,11 @@ struct CensusNote {
   std::vector<HeldPiece> held{};
   std::vector<Order> orders{};
   MemberSet hung{};  ///< Their disks were not listed in time, so they are to take no copies.
+  std::vector<Rack> racks{};  ///< They go up the tree when counted, and all come down again.
   std::uint64_t view = 0;
   std::int64_t number = 0;
   static auto fields(auto& s) {
-    return std::tie(s.kind, s.held, s.orders, s.hung, s.view, s.number);
+    return std::tie(s.kind, s.held, s.orders, s.hung, s.racks, s.view, s.number);
   }
 };
 
@@ -72,8 +79,9 @@ class Mender {
     virtual void write(const Chunk& chunk, bool is_last) = 0;
   };
 
-  Mender(const Settings& settings, MemberId self, Effects& effects)
-      : settings_(settings), self_(self), effects_(effects) {}
+  /// `rack` is empty if it is unknown.
+  Mender(const Settings& settings, MemberId self, std::string rack, Effects& effects)
+      : settings_(settings), self_(self), rack_(std::move(rack)), effects_(effects) {}
 
   /// Begins a census at each restart, and rests once the ranks have mended the copies themselves.
   /// Call it every heartbeat or so.
@@ -107,6 +115,7 @@ class Mender {
     bool is_complete = false;
     std::set<MemberId> counted_children{};
     MemberSet hung{};
+    std::map<MemberId, std::string> racks{};
     std::map<std::int64_t, Unacknowledged> outbox{};
     std::map<RunPiece, Record> records{};  ///< Of the pieces whose registrar this is.
     std::set<RunPiece> taken{};
@@ -125,6 +134,8 @@ class Mender {
 
   static std::size_t place_of(const Census& census, MemberId member);
   std::vector<MemberId> children(const Census& census) const;
+  /// Each machine's number, and its one rank, is its place among the active members.
+  static checkpoint::Placement ring_of(const Census& census);
   void post(Census& census, MemberId to, CensusNote note);
   void hear(Census& census, MemberId from, const CensusNote& note);
   /// Hears the notes to itself, and takes each step that is now due.
@@ -136,6 +147,7 @@ class Mender {
 
   const Settings& settings_;
   MemberId self_;
+  std::string rack_;
   Effects& effects_;
   Time now_{};
   std::pair<Round, JobId> followed_{};

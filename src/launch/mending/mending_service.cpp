@@ -3,6 +3,8 @@
 #include <asio/post.hpp>
 #include <thread>
 
+#include "base/environment.hpp"
+
 namespace sbx::launch {
 namespace {
 
@@ -15,7 +17,7 @@ MendingService::MendingService(asio::io_context& io, const Settings& settings, M
                                const std::filesystem::path& store, Send send)
     : io_(io),
       send_(std::move(send)),
-      mender_(settings, self, *this),
+      mender_(settings, self, base::environment_text("SBX_RACK"), *this),
       files_(checkpoint::posix_file_system(store)),
       rescue_(*files_, store) {}
 

@@ -16,8 +16,8 @@ struct ManifestHead {
   };
   struct KeptArray {
     std::string name;
-    std::int64_t step = 0;
-    static auto fields(auto& s) { return std::tie(s.name, s.step); }
+    SetId set;
+    static auto fields(auto& s) { return std::tie(s.name, s.set); }
   };
 
   /// Of a fresh start.
@@ -33,7 +33,7 @@ struct ManifestHead {
         is_inherited(manifest.state().id.incarnation.run() != id.incarnation.run()) {
     for (const SeriesIndex& index : manifest.series) series.push_back({index});
     for (const PieceSet& set : std::span(manifest.sets).subspan(1))
-      kept.push_back({set.items[0].name, set.id.step});
+      kept.push_back({set.items[0].name, set.id});
   }
 
   [[nodiscard]] bool exists() const { return ranks > 0; }

@@ -21,6 +21,7 @@ constexpr std::uint64_t kNoBody = 1;
 
 std::mutex program_mutex;
 std::optional<std::uint64_t> program;
+bool has_no_file = false;
 Modules program_modules;
 
 Modules own_modules() {
@@ -29,6 +30,7 @@ Modules own_modules() {
 }
 
 std::uint64_t unknown_program() {
+  has_no_file = true;
   std::random_device random;
   return std::uniform_int_distribution<std::uint64_t>()(random);
 }
@@ -67,6 +69,7 @@ std::uint64_t of_builds(const comm::Communicator& comm, std::uint64_t own) {
 void set_program(std::optional<std::uint64_t> digest, Modules modules) {
   const std::scoped_lock lock(program_mutex);
   program_modules = std::move(modules);
+  has_no_file = false;
   program = digest ? *digest : unknown_program();
 }
 
@@ -83,10 +86,33 @@ Provenance take_provenance(const comm::Communicator& comm, bool has_body, std::u
                            std::vector<InputDigest> inputs) {
   if (!has_body) return {.program = kNoBody};
   Provenance provenance = provenance_of_inputs(comm, boxes, std::move(inputs));
-  provenance.program = of_builds(comm, own_program());
+  provenance.program = digest_of_program(comm);
   const std::uint64_t code = own_modules().code;
   if (comm.all(code != 0)) provenance.code = of_builds(comm, code);
   return provenance;
+}
+
+std::uint64_t digest_of_program(const comm::Communicator& comm) {
+  return of_builds(comm, own_program());
+}
+
+std::uint64_t own_build() {
+  const std::uint64_t digest = own_program();
+  const std::scoped_lock lock(program_mutex);
+  return has_no_file ? 0 : digest;
+}
+
+std::string own_first_modules() { return own_modules().first; }
+
+bool runs_one_of(const Builds& builds) {
+  const auto has_edit = own_modules().has_edit_of_first;
+  return std::ranges::count(builds.digests, own_build()) > 0 ||
+         (has_edit && !builds.first_modules.empty() && !has_edit(builds.first_modules));
+}
+
+bool has_edited_import(const Provenance& then) {
+  const auto has_edit = own_modules().has_edit;
+  return has_edit && !then.late_modules.empty() && has_edit(then.late_modules);
 }
 
 void note_late_modules(const comm::Communicator& comm, Provenance& provenance) {
@@ -116,9 +142,8 @@ std::string why_other_inputs(const Provenance& then, const Provenance& now) {
 std::string why_other_program(const comm::Communicator& comm, const Provenance& then,
                               const Provenance& now) {
   if (then.program == 0 || now.program == 0) return "";
-  const auto has_edit = own_modules().has_edit;
   if ((then.program == now.program || (then.code != 0 && then.code == now.code)) &&
-      !comm.any(comm.rank() == 0 && has_edit && has_edit(then.late_modules)))
+      !comm.any(comm.rank() == 0 && has_edited_import(then)))
     return "";
   return "the program has been edited or rebuilt since the store was written, or has no file, or "
          "has imported other Python modules of its own than it did then, or a package that it "

@@ -18,6 +18,17 @@ Provenance take_provenance(const comm::Communicator& comm, bool has_body, std::u
 Provenance provenance_of_inputs(const comm::Communicator& comm, std::uint64_t boxes,
                                 std::vector<InputDigest> inputs);
 
+/// Of the builds that the ranks have. Collective.
+std::uint64_t digest_of_program(const comm::Communicator& comm);
+
+/// These three are of this process. The digest is 0 if the program has no file.
+std::uint64_t own_build();
+std::string own_first_modules();
+/// Whether it runs the program that had those builds.
+bool runs_one_of(const Builds& builds);
+/// Whether a package, or a module that was imported late, has changed since then.
+bool has_edited_import(const Provenance& then);
+
 /// Adds those that an interpreter has imported since its first run was made. Collective.
 void note_late_modules(const comm::Communicator& comm, Provenance& provenance);
 

@@ -228,8 +228,8 @@ void Reader::read_formats_10_to_13() {
 void Reader::read_results_of_format_14() {
   Leeway& leeway = totals_->leeway;
   read(leeway.output, leeway.inner_loss);
-  skip<Digest>();
-  read(earlier_runs_, record_.upstream.job_ranks, leeway.has_derived_results);
+  read(record_.upstream.old_pass_id, earlier_runs_, record_.upstream.job_ranks,
+       leeway.has_derived_results);
   skip<bool>();
   if (get<bool>()) leeway.stepped_format = 14;
   skip<bool, bool, Digest>();
@@ -279,7 +279,10 @@ void Reader::list_upstream() {
   upstream.unlisted_format = format_ < 14 || earlier_runs_ ? 13 : 14;
   for (const OldEarlierRun& old : earlier_runs_.value_or(std::vector<OldEarlierRun>())) {
     if (!old.details) {
-      upstream.unlisted_format = 14;
+      runs.push_back(
+          {.store = old.pass_id,
+           .result = {.steps = old.is_compared ? std::optional(old.steps) : std::nullopt},
+           .may_be_absent = old.is_late || !old.is_compared});
       continue;
     }
     const Pass& pass = std::get<1>(*old.details);

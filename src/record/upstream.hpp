@@ -29,6 +29,18 @@ struct ResultId {
   static auto fields(auto& s) { return std::tie(s.pass, s.steps, s.start); }
 };
 
+/// A kept array of a finished run, which the program may replace without a step.
+struct KeptValues {
+  std::uint64_t store = 0;
+  std::string name{};
+  std::uint64_t set = 0;  ///< A digest of its `SetId`, which each `keep` renews.
+  /// See `sums_of_kept`. Only a process that has kept the array after the run's end knows them.
+  std::vector<double> sums{};
+  static auto fields(auto& s) { return std::tie(s.store, s.name, s.set, s.sums); }
+};
+
+/// Release 0.6 knew most runs of a long list only by an `old_pass_id`. That is then in `store`, and
+/// the result has no pass.
 struct UpstreamRun {
   std::uint64_t store = 0;   ///< One entry with 0 stands for all runs that save nothing.
   std::uint64_t folder = 0;  ///< A `digest_of_folder`.
@@ -50,6 +62,9 @@ struct UpstreamRecord {
   std::int64_t job_ranks = 0;
   /// A digest of what the lossy runs that save nothing had ended with.
   std::uint64_t unsaved_noise = 0;
+  /// These two are in a later section.
+  std::optional<std::vector<KeptValues>> arrays{};  ///< That were read. None before 0.8.
+  std::uint64_t old_pass_id = 0;                    ///< What 0.6 called this run's own pass, or 0.
   static auto fields(auto& s) {
     return std::tie(s.runs, s.unlisted_format, s.job_ranks, s.unsaved_noise);
   }

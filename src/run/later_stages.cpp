@@ -5,24 +5,45 @@
 #include <numeric>
 
 #include "base/checksum.hpp"
+#include "checkpoint/host/environment.hpp"
 #include "checkpoint/kept.hpp"
+#include "checkpoint/test_steps.hpp"
 #include "record/nodes.hpp"
 #include "run/exit_complaints.hpp"
 #include "run/impl.hpp"
+#include "run/kept_sums.hpp"
+#include "store/format/serial.hpp"
 
 namespace sbx {
 namespace {
 
 /// A row counts by its direction and the logarithm of its norm, so that all changes are relative.
-double trait_of(const std::optional<run::Outline>& outline) {
+double trait_of(const run::Sketch& sketch) {
   double trait = 0;
-  for (std::size_t row = 0; outline && row < outline->sketch.arrays(); ++row) {
-    const double norm = outline->sketch.norm(row);
+  for (std::size_t row = 0; row < sketch.arrays(); ++row) {
+    const double norm = sketch.norm(row);
     if (!std::isnormal(norm)) continue;
-    const auto sums = outline->sketch.sums(row);
+    const auto sums = sketch.sums(row);
     trait += std::log(norm) + std::reduce(sums.begin(), sums.end()) / norm;
   }
   return trait;
+}
+
+/// With no outline, the initial state, the fingerprint and the inputs that all ranks share stand
+/// in.
+double trait_of(const run::CheckRecord& record, const std::string& fingerprint) {
+  if (record.identity.outline) return trait_of(record.identity.outline->sketch);
+  std::uint64_t digest = base::checksum(std::as_bytes(std::span(fingerprint)));
+  const auto& declared = record.program.inputs;
+  for (const auto& input : declared ? declared->inputs : std::span<const run::InputSummary>()) {
+    for (const run::InputColumn& column : input.columns) {
+      for (const run::InputForm& form : column.forms) {
+        if (form.order == run::InputForm::kCopies) digest = run::scramble(digest + form.digest);
+      }
+    }
+  }
+  return trait_of(record.identity.initial.value_or(run::Sketch())) +
+         static_cast<double>(digest >> 44);
 }
 
 }  // namespace
@@ -45,7 +66,7 @@ bool Run::Impl::note_stored_values(std::optional<std::int64_t> step,
 }
 
 void Run::Impl::note_final_state() {
-  if (!stores_ || checkpointer_.kept()->array_steps().empty()) return;
+  if (!stores_ || checkpointer_.kept()->arrays().empty()) return;
   for (const auto memory : state_.memories()) final_checksums_.insert(base::checksum(memory));
 }
 
@@ -69,30 +90,74 @@ bool Run::Impl::has_results_of_body(const run::CheckRecord& stored) {
   if (!has_unseen_code()) return false;
   const checkpoint::Kept& kept = *checkpointer_.kept();
   const auto is_from_the_middle = [this](const auto& array) {
-    return array.second > accounts_.totals().steps_given_up &&
-           (array.second < step_ || (!resumed_.was_finished && has_steps_left()));
+    return array.second.step > accounts_.totals().steps_given_up &&
+           (array.second.step < step_ || (!resumed_.was_finished && has_steps_left()));
   };
-  const bool has_stored = kept.has_results() || !kept.array_steps().empty();
+  const bool has_stored = kept.has_results() || !kept.arrays().empty();
   const auto& end = stored.program.early_end;
   return !bytes_.empty() || (has_stored && accounts_.totals().leeway.has_derived_results) ||
-         std::ranges::any_of(kept.array_steps(), is_from_the_middle) ||
+         std::ranges::any_of(kept.arrays(), is_from_the_middle) ||
          (end && end->is_for_good && steps_done() < end->last_step);
 }
 
-run::EndedRun Run::Impl::as_upstream() {
-  const run::Leeway& leeway = accounts_.totals().leeway;
+run::UpstreamRun Run::Impl::as_upstream() {
   const bool is_stored = saves() || (step_ > 0 && step_ == first_step_);
-  return {{.store = is_stored ? open_.run() : 0,
-           .folder = run::digest_of_folder(upstream_.folder()),
-           .result = {pass(), steps_done(), leeway.stepped_in},
-           .trait = trait_of(checks_.record().identity.outline)},
-          upstream_.folder(),
-          steps_done() > 0 ? leeway.stepped_format : run::kRecordFormat};
+  return {.store = is_stored ? open_.run() : 0,
+          .folder = run::digest_of_folder(upstream_.folder()),
+          .result = {pass(), steps_done(), accounts_.totals().leeway.stepped_in},
+          .trait = trait_of(checks_.record(), checkpoint::fingerprint_of(options_.checkpoint))};
 }
+
+std::optional<run::KeptValues> Run::Impl::kept_values(const std::string& name) {
+  const auto& arrays = checkpointer_.kept()->arrays();
+  if (!arrays.contains(name)) return {};
+  return run::KeptValues{open_.run(), name, base::checksum(checkpoint::to_bytes(arrays.at(name)))};
+}
+
+run::EndedRun Run::Impl::as_ended() {
+  run::EndedRun own{.run = as_upstream(),
+                    .folder = upstream_.folder(),
+                    .saves = saves(),
+                    .is_resumed = first_step_ > 0};
+  own.format = steps_done() > 0 ? accounts_.totals().leeway.stepped_format : run::kRecordFormat;
+  const run::Pass& pass = own.run.result.pass;
+  own.old_pass_id = upstream_.old_pass_id();
+  if (own.old_pass_id == 0)
+    own.old_pass_id = run::scramble(pass.run) + static_cast<std::uint64_t>(pass.steps_given_up);
+  if (own.run.store == 0) return own;
+  for (const auto& [name, set] : checkpointer_.kept()->arrays()) {
+    if (set.step == step_)
+      own.arrays.push_back(run::Upstream::with_sums(kept_values(name).value()));
+  }
+  return own;
+}
+
+void Run::Impl::note_read(const std::string& name) {
+  const bool is_clients = checkpoint::is_clients(name);
+  if (ended_ || (is_clients && steps_done() == last_step_)) {
+    auto array = kept_values(name);
+    if (array) array = run::Upstream::with_sums(*array);
+    upstream_.note_read(as_upstream(), array);
+  }
+  if (ended_ && is_clients) checkpointer_.stop_if_signalled();
+}
+
+template <class T>
+void Run::Impl::note_kept(const Field<T>& field) {
+  if (!ended_ || checkpoint::TestSteps::under_way() != nullptr) return;
+  auto array = kept_values(field.name);
+  if (!array || as_upstream().store == 0) return;
+  array->sums = run::sums_of_kept(comm_, field);
+  upstream_.note_kept(*array);
+  upstream_.note_end(as_ended());
+}
+
+template void Run::Impl::note_kept(const Field<float>&);
+template void Run::Impl::note_kept(const Field<double>&);
 
 void Run::Impl::note_end_for_later_runs() {
   run::complain_at_exit(finite_.run_name(), Exit::bad_input, "");
-  const run::EndedRun own = as_upstream();
+  const run::EndedRun own = as_ended();
   if (own.run.store != 0) return upstream_.note_end(own);
   run::UnsavedNoise noise;
   if (ledger().spent() > 0)

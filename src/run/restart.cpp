@@ -135,7 +135,7 @@ std::string missing_item(std::span<const run::ClientData> items,
 /// Whether a solver that differs from the store may have got that from an earlier run, so that it
 /// starts over and is not refused.
 bool may_have_new_input(const run::UpstreamChange& change, const run::Requested& now) {
-  if (now.restart != run::Restart::none) return change.has_retaken_run;
+  if (now.is_restart) return change.has_retaken_run;
   if (now.word == UpstreamWord::redo) return change.has_other_result || change.has_added_run;
   return now.word != UpstreamWord::keep && change.has_retaken_run;
 }
@@ -155,9 +155,8 @@ std::string Run::Impl::decide_restart(const checkpoint::Restored& restored,
       .has_block_tolerance = block_bounds_.tolerance() > run::kAtRoundOff,
       .has_new_series = kept.has_new_series(),
       .has_independent_teams = checkpoint::teams::word() == Teams::independent,
-      .restart = credentials.own_restart && !credentials.may_be_another_shots ? run::Restart::of_run
-                 : credentials.same_job                                       ? run::Restart::of_job
-                                                                              : run::Restart::none};
+      .is_in_team = !comm_.is_whole_job(),
+      .is_restart = credentials.same_job};
   hear_words(comm_, is_independent_, now);
   const bool has_new_word = now.is_independent && !is_independent_;
   is_independent_ = now.is_independent;
@@ -176,13 +175,14 @@ std::string Run::Impl::decide_restart(const checkpoint::Restored& restored,
       .has_inner_runs = leeway.has_inner_runs,
       .is_sought = restored.is_sought};
   const run::UpstreamChange change = stored ? upstream_.compare() : run::UpstreamChange{};
+  const run::UpstreamChange edits = now.is_restart ? upstream_.find_edits() : change;
   Particulars of{
       .incomparable = restored.is_sought ? checks_.why_incomparable(stored) : "",
       .output_steps = steps_done() > 0 ? comm_.first_of(compare_output_steps()) : "",
       .fingerprint_mends_output = !leeway.output.has_streams && !leeway.output.changes_sums &&
                                   leeway.output.has_sums &&
                                   checkpoint::fingerprint_of(options_.checkpoint).empty(),
-      .run = change.run};
+      .run = edits.run.empty() ? change.run : edits.run};
   if (stored && steps_done() > 0) {
     // Without a place, the record does not list the items that were empty.
     if (stored->place) of.missing_item = missing_item(bytes_, restored.items);
@@ -195,7 +195,8 @@ std::string Run::Impl::decide_restart(const checkpoint::Restored& restored,
        .is_too_lossy = ledger().overdrawn() || !request_.why_unmet(leeway, ledger()).empty(),
        .has_other_output_steps = !of.output_steps.empty(),
        .has_other_handed_sum = !of.handed_sum.empty(),
-       .upstream = change});
+       .upstream = change,
+       .edits = edits});
 
   std::string why_not =
       action == run::Action::refuse
@@ -218,8 +219,7 @@ std::string Run::Impl::decide_restart(const checkpoint::Restored& restored,
   const bool waives = reason == Reason::upstream_waived ||
                       (has_new_word && (change.has_other_result || change.has_added_run ||
                                         change.has_left_out_run));
-  if (waives) checkpointer_.note_change();
-  upstream_.adopt(waives);
+  if (upstream_.adopt(waives) || waives) checkpointer_.note_change();
   return "";
 }
 
@@ -230,7 +230,7 @@ void Run::Impl::compare_late_runs() {
                      .has_results_of_body = resumed_.stored.has_results_of_body};
   const run::UpstreamChange change = upstream_.compare();
   run::Differences late{.upstream = change};
-  late.upstream.has_left_out_run = false;
+  late.upstream.has_left_out_run = late.upstream.has_left_out_read = false;
   const auto [action, reason] = run::decide(stored, resumed_.requested, late);
   if (action == run::Action::refuse || action == run::Action::rerun) {
     throw Error(

@@ -18,41 +18,56 @@ Reason obstacle(const Stored& stored, const Requested& now, const Differences& d
 }
 
 /// The change among the earlier runs that may have reached the stored steps, if any.
-Reason upstream_change(const Stored& stored, const Requested& now, const Differences& differences) {
-  const UpstreamChange& change = differences.upstream;
+Reason upstream_change(const Stored& stored, const Requested& now, const UpstreamChange& change,
+                       bool has_other_handed_sum) {
   const bool counts_all = stored.has_results_of_body && !now.is_independent;
-  // Independent teams deal their shots anew when the job has other ranks.
-  const bool counts_shots = counts_all && !(now.has_independent_teams && change.has_other_ranks);
+  // Teams deal their shots anew when the job has other ranks, and independent ones in any restart.
+  const bool is_dealt_anew = now.is_restart && now.is_in_team
+                                 ? now.has_independent_teams || change.has_other_ranks
+                                 : now.has_independent_teams && change.has_other_ranks;
+  const bool counts_shots = counts_all && !is_dealt_anew;
   // The program itself extends its runs, one window after another.
-  const bool is_window = change.is_reopened && now.has_steps_left && change.has_only_grown;
-  if (counts_shots && change.has_left_out_run) return Reason::upstream_left_out;
+  const bool is_window = (change.is_reopened || (now.is_restart && stored.has_ended)) &&
+                         now.has_steps_left && change.has_only_grown;
+  if ((counts_shots && change.has_left_out_run) || change.has_left_out_read)
+    return Reason::upstream_left_out;
   if (change.has_other_read && !is_window) return Reason::upstream_read;
-  if (differences.has_other_handed_sum) return Reason::upstream_handed_sum;
+  if (has_other_handed_sum) return Reason::upstream_handed_sum;
   if ((counts_all && change.has_other_result && !is_window) ||
       (counts_shots && change.has_added_run))
     return Reason::upstream_unseen;
   return Reason::none;
 }
 
+// The launcher gives the same command, but the files that the program reads may have been edited.
+// A run that is left out may have been dropped, or skipped as finished. A new pass is right for
+// both, and a finished result is that of the job as it began.
+Decision decide_in_restart(const Stored& stored, const Requested& now, UpstreamChange edits) {
+  const Reason reason = upstream_change(stored, now, edits, false);
+  edits.has_left_out_run = edits.has_left_out_read = false;
+  if (upstream_change(stored, now, edits, false) != Reason::none)
+    return {now.word == UpstreamWord::redo ? Action::rerun : Action::refuse, reason};
+  return reason != Reason::none && now.has_steps_left ? Decision{Action::rerun, reason}
+                                                      : Decision{};
+}
+
 Decision decide_upstream(const Stored& stored, const Requested& now,
                          const Differences& differences) {
   const UpstreamChange& change = differences.upstream;
-  const Reason reason = upstream_change(stored, now, differences);
+  const Reason reason = upstream_change(stored, now, change, differences.has_other_handed_sum);
   const bool redoes = now.word == UpstreamWord::redo;
   if (reason == Reason::none) {
     // The reader of the erased frames is about to meet the same change, and will then need them.
     const bool is_needed = stored.has_erased_frames && !now.is_independent &&
                            (change.has_other_result || change.has_added_run);
-    if (!is_needed || !redoes || now.restart != Restart::none) return {};
+    if (!is_needed || !redoes || now.is_restart) return {};
     return {Action::rerun, Reason::upstream_unseen};
   }
   if (now.word == UpstreamWord::keep) return {Action::resume, Reason::upstream_waived};
   // Without the runs that are left out, a second pass could make nothing of them.
   const bool may_rerun = reason != Reason::upstream_left_out;
   if (change.has_retaken_read && may_rerun) return {Action::rerun, Reason::upstream_read};
-  // The launcher gives the same command, so a run that is worked out again has the same problem.
-  const bool is_swapped = change.has_swapped_run && !may_rerun;
-  if (now.restart == Restart::of_run || (now.restart == Restart::of_job && !is_swapped)) return {};
+  if (now.is_restart) return decide_in_restart(stored, now, differences.edits);
   if (redoes) return {Action::rerun, reason};
   if (differences.is_too_lossy && may_rerun) return {Action::resume, Reason::too_lossy};
   return {Action::refuse, reason};

@@ -18,18 +18,12 @@ struct UpstreamChange {
   bool has_retaken_run = false;  ///< One has taken its steps again.
   bool has_added_run = false;
   bool has_left_out_run = false;
-  bool has_swapped_run = false;  ///< A saved run is left out, and another problem is added.
+  bool has_left_out_read = false;  ///< One that the steps have read is, and another such is not.
   /// One that the steps have read has another result, or another may have taken its place.
   bool has_other_read = false;
   bool has_retaken_read = false;  ///< It has started over in its own store.
   bool is_reopened = false;       ///< The run that asks has ended before in this process.
   bool has_other_ranks = false;   ///< The job has.
-};
-
-enum class Restart : std::uint8_t {
-  none,    ///< The user has started the job.
-  of_job,  ///< An earlier start of the launcher's job saved the steps, perhaps as another shot.
-  of_run,  ///< It did so in this very run.
 };
 
 /// What the store holds.
@@ -56,7 +50,8 @@ struct Requested {
   bool has_new_series = false;
   bool is_independent = false;
   bool has_independent_teams = false;
-  Restart restart = Restart::none;
+  bool is_in_team = false;  ///< The run has only some of the job's ranks.
+  bool is_restart = false;  ///< An earlier start of the launcher's job saved the steps.
   UpstreamWord word = UpstreamWord::none;
 };
 
@@ -68,6 +63,8 @@ struct Differences {
   bool has_other_output_steps = false;
   bool has_other_handed_sum = false;  ///< From a run that saves nothing.
   UpstreamChange upstream{};
+  /// What is left of that if a problem that was merely worked out again counts as the same.
+  UpstreamChange edits{};
 };
 
 enum class Action : std::uint8_t { start_fresh, resume, rerun, refuse };

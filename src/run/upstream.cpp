@@ -1,5 +1,7 @@
 #include "run/upstream.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cmath>
 #include <map>
@@ -9,6 +11,7 @@
 #include "base/process_wide.hpp"
 #include "record/nodes.hpp"
 #include "record/record.hpp"
+#include "run/kept_sums.hpp"
 #include "store/format/serial.hpp"
 
 namespace sbx::run {
@@ -19,12 +22,15 @@ constexpr std::size_t kListedIfIndependent = 64;
 /// A program may solve millions of small problems that save nothing.
 constexpr std::size_t kMostUnsavedOrigins = 4096;
 constexpr double kLastDigits = 1e-3;
+/// Records before this one may not say how many steps a run had when it was read.
+constexpr std::uint8_t kFormatWithSteps = 15;
 
 struct Runs {
   std::set<Upstream*> unfinished;
   std::vector<EndedRun> ended;  ///< In the order of their first ends.
   UnsavedNoise noise;
   std::set<std::uint64_t> unsaved_origins;
+  std::map<std::pair<std::uint64_t, std::string>, KeptValues> kept;  ///< After their runs' ends.
   /// No other process has it, so the runs that save nothing are new to every later start.
   UpstreamRun unsaved{.result = {.pass = {scramble(std::random_device()())}, .steps = 0}};
 };
@@ -37,7 +43,17 @@ bool has_same_place(const UpstreamRun& a, const UpstreamRun& b) {
 bool has_same_result(const UpstreamRun& old, const EndedRun& now) {
   const ResultId& id = now.run.result;
   return old.result.pass == id.pass && old.result.start == id.start &&
-         (old.result.steps ? old.result.steps == id.steps : now.format < kRecordFormat);
+         (old.result.steps ? old.result.steps == id.steps : now.format < kFormatWithSteps);
+}
+
+bool has_same_problem(const UpstreamRun& old, const UpstreamRun& now) {
+  return old.result.steps.value_or(now.result.steps.value()) == now.result.steps &&
+         (old.store == now.store || std::abs(old.trait - now.trait) <= kLastDigits);
+}
+
+const KeptValues* array_named(const std::string& name, const EndedRun& now) {
+  const auto found = std::ranges::find(now.arrays, name, &KeptValues::name);
+  return found != now.arrays.end() ? &*found : nullptr;
 }
 
 /// This start's runs, by all that can tie a listed one to them.
@@ -105,6 +121,18 @@ void Upstream::begin(std::uint64_t store, UpstreamRecord stored) {
   store_ = store;
   listed_ = std::move(stored);
   gather(false);
+  name_runs_of_0_6();
+}
+
+void Upstream::name_runs_of_0_6() {
+  std::map<std::uint64_t, const UpstreamRun*> by_id;
+  for (const EndedRun& now : present_) by_id[now.old_pass_id] = &now.run;
+  for (UpstreamRun& old : listed_.runs) {
+    if (old.result.pass.run != 0 || !by_id.contains(old.store)) continue;
+    const UpstreamRun& now = *by_id[old.store];
+    old.store = now.store;
+    old.result.pass = now.result.pass;
+  }
 }
 
 bool Upstream::find_late() { return gather(true); }
@@ -129,9 +157,11 @@ bool Upstream::gather(bool are_late) {
   // The ranks may have been in different teams. Each round adds one team's runs.
   while (true) {
     std::erase_if(own, [&](const EndedRun& one) { return stores.contains(one.run.store); });
-    std::array least{own.empty() ? comm_->size() : comm_->rank(), is_reopened ? 0 : 1};
+    std::array least{own.empty() ? comm_->size() : comm_->rank(), is_reopened ? 0 : 1,
+                     gettid() != getpid() ? 0 : 1};
     comm_->start_all_reduce(std::span<int>(least), MPI_MIN).wait();
     is_reopened_ = least[1] == 0;
+    is_on_worker_ = least[2] == 0;
     if (least[0] == comm_->size()) return present_.size() > known;
     auto bytes = checkpoint::to_bytes(own);
     comm_->broadcast(bytes, least[0]);
@@ -143,37 +173,77 @@ bool Upstream::gather(bool are_late) {
   }
 }
 
-UpstreamChange Upstream::compare() const {
+bool Upstream::has_replaced_array(const UpstreamRun& old, const EndedRun& now) const {
+  if (!old.is_read || !listed_.arrays) return false;
+  return std::ranges::any_of(*listed_.arrays, [&](const KeptValues& then) {
+    const KeptValues* array = then.store == old.store ? array_named(then.name, now) : nullptr;
+    return array != nullptr && array->set != then.set && !are_same_values(then.sums, array->sums);
+  });
+}
+
+UpstreamChange Upstream::compare(const std::vector<UpstreamRun>& listed,
+                                 const std::vector<EndedRun>& present) const {
   UpstreamChange change{.is_reopened = is_reopened_,
                         .has_other_ranks = listed_.job_ranks != comm::job_size()};
-  const Index index(present_);
+  const Index index(present);
   std::set<const EndedRun*> known;
+  bool has_read_run = false;
   bool lacks_read_run = false;
-  std::vector<double> unread_traits;  // Of the saved runs that are left out.
-  for (const UpstreamRun& old : listed_.runs) {
+  for (const UpstreamRun& old : listed) {
     const EndedRun* now = index.successor_of(old);
     known.insert(now);
-    if (now != nullptr) {
-      if (!has_same_result(old, *now) && !(old.store == 0 && is_reopened_))
-        note_other_result(old, *now, change);
-    } else if (!old.may_be_absent) {
-      // A run that was read is not taken to have been dropped if the program skips it.
-      (old.is_read ? lacks_read_run : change.has_left_out_run) = true;
-      if (!old.is_read && old.store != 0) unread_traits.push_back(old.trait);
+    if (now == nullptr) {
+      change.has_left_out_run |= !old.may_be_absent;
+      lacks_read_run |= !old.may_be_absent && old.is_read;
+      continue;
+    }
+    has_read_run |= old.is_read;
+    if (!has_same_result(old, *now)) {
+      if (old.store != 0 || !is_reopened_) note_other_result(old, *now, change);
+    } else if (has_replaced_array(old, *now)) {
+      change.run = name_of(*now);
+      change.has_other_result = change.has_other_read = true;
+      change.has_only_grown &= is_reopened_;
     }
   }
-  for (const EndedRun& now : present_) {
+  // A program that opens none of the runs that this one has read skips them as finished.
+  change.has_left_out_read = has_read_run && lacks_read_run;
+  for (const EndedRun& now : present) {
     if (known.contains(&now) || now.format <= listed_.unlisted_format) continue;
     if (change.run.empty()) change.run = name_of(now);
     change.has_added_run = true;
     if (now.run.store == 0) continue;
     change.has_retaken_run |= listed_.unlisted_format > 0 && now.run.result.pass.steps_given_up > 0;
     change.has_other_read |= lacks_read_run;
-    // A scratch run comes again under a new name.
-    const auto is_it = [&](double trait) { return std::abs(trait - now.run.trait) <= kLastDigits; };
-    change.has_swapped_run |= !unread_traits.empty() && std::ranges::none_of(unread_traits, is_it);
   }
   return change;
+}
+
+// A scratch run comes again in a new store, and perhaps under a new name. A pool of threads may
+// take the runs that it had begun in any order.
+UpstreamChange Upstream::find_edits() const {
+  const Index index(present_);
+  std::set<const EndedRun*> added;
+  for (const EndedRun& now : present_) added.insert(&now);
+  for (const UpstreamRun& old : listed_.runs) added.erase(index.successor_of(old));
+  std::set<const EndedRun*> repeated;
+  std::vector<UpstreamRun> listed;
+  for (const UpstreamRun& old : listed_.runs) {
+    const EndedRun* now = index.successor_of(old);
+    bool is_repeated = old.store == 0;
+    for (const EndedRun* other : now != nullptr ? std::set{now} : added) {
+      if (has_same_result(old, *other) || !has_same_problem(old, other->run)) continue;
+      is_repeated = true;
+      repeated.insert(other);
+    }
+    if (!is_repeated && (now != nullptr ? now->saves : !is_on_worker_)) listed.push_back(old);
+  }
+  std::vector<EndedRun> present;
+  for (const EndedRun& now : present_) {
+    const bool is_reordered = is_on_worker_ && now.is_resumed && added.contains(&now);
+    if (now.saves && !repeated.contains(&now) && !is_reordered) present.push_back(now);
+  }
+  return compare(listed, present);
 }
 
 bool Upstream::has_unsaved_run() const {
@@ -192,7 +262,29 @@ double Upstream::take_unsaved_noise() {
   return is_same ? 0 : comm_->all_reduce(noise.tolerance, MPI_MAX);
 }
 
-void Upstream::adopt(bool waives) {
+// An earlier release has not said which arrays it read, so all that can be compared count.
+bool Upstream::adopt_arrays() {
+  const Index index(present_);
+  const bool is_old = !listed_.arrays;
+  auto& arrays = is_old ? listed_.arrays.emplace() : *listed_.arrays;
+  for (const UpstreamRun& old : listed_.runs) {
+    const EndedRun* now = old.is_read ? index.successor_of(old) : nullptr;
+    if (now == nullptr) continue;
+    for (KeptValues& then : arrays) {
+      if (then.store != old.store) continue;
+      const KeptValues* array = array_named(then.name, *now);
+      if (array != nullptr && array->set != then.set) then = *array;
+      then.store = now->run.store;
+    }
+    for (const KeptValues& array : now->arrays) {
+      if (is_old && !array.sums.empty()) arrays.push_back(array);
+    }
+  }
+  return is_old && !arrays.empty();
+}
+
+bool Upstream::adopt(bool waives) {
+  const bool has_gained_arrays = adopt_arrays();
   const Index index(present_);
   std::vector<UpstreamRun> runs;
   std::set<const EndedRun*> read;
@@ -205,6 +297,7 @@ void Upstream::adopt(bool waives) {
   for (const EndedRun& now : present_) runs.emplace_back(now.run).is_read = read.contains(&now);
   listed_.runs = std::move(runs);
   listed_.job_ranks = comm::job_size();
+  return has_gained_arrays;
 }
 
 void Upstream::start_over() {
@@ -220,24 +313,54 @@ UpstreamRecord Upstream::record(bool is_independent) const {
     const auto listed = std::ranges::find(runs, one.store, &UpstreamRun::store);
     (listed != runs.end() ? *listed : runs.emplace_back(one)).is_read = true;
   }
+  if (record.arrays) {
+    auto arrays = read_arrays_;
+    for (const KeptValues& one : *record.arrays) arrays[{one.store, one.name}] = one;
+    record.arrays->clear();
+    for (const auto& [key, array] : arrays) {
+      if (!own_arrays_.contains(key)) record.arrays->push_back(array);
+    }
+  }
   if (is_independent && runs.size() > kListedIfIndependent &&
       std::ranges::none_of(runs, &UpstreamRun::is_read))
     runs.erase(runs.begin(), runs.end() - kListedIfIndependent);
   return record;
 }
 
-void Upstream::note_read(const EndedRun& own) const {
+bool Upstream::may_read(const Upstream& other) const {
+  if (&other == this || thread_ != std::this_thread::get_id()) return false;
+  int likeness = MPI_UNEQUAL;
+  MPI_Comm_compare(comm_->get(), other.comm_->get(), &likeness);
+  return likeness != MPI_UNEQUAL && (folder_.empty() || other.folder_ != folder_);
+}
+
+void Upstream::note_read(const UpstreamRun& own, const std::optional<KeptValues>& array) const {
   const Process process;
-  const UpstreamRun& run = own.run.store != 0 ? own.run : process->unsaved;
+  const UpstreamRun& run = own.store != 0 ? own : process->unsaved;
+  const bool has_array = array && own.store != 0;
   for (Upstream* reader : process->unfinished) {
-    if (reader == this || reader->thread_ != std::this_thread::get_id() ||
-        std::ranges::count(reader->read_, run.store, &UpstreamRun::store) > 0)
-      continue;
-    int likeness = MPI_UNEQUAL;
-    MPI_Comm_compare(comm_->get(), reader->comm_->get(), &likeness);
-    if (likeness != MPI_UNEQUAL && (folder_.empty() || reader->folder_ != folder_))
-      reader->read_.push_back(run);
+    const bool is_new = std::ranges::count(reader->read_, run.store, &UpstreamRun::store) == 0;
+    if (!(is_new || has_array) || !reader->may_read(*this)) continue;
+    if (is_new) reader->read_.push_back(run);
+    if (has_array) reader->read_arrays_[{own.store, array->name}] = *array;
   }
+}
+
+void Upstream::note_kept(const KeptValues& array) const {
+  const Process process;
+  const ArrayKey key{array.store, array.name};
+  process->kept[key] = array;
+  for (Upstream* reader : process->unfinished) {
+    if (!reader->may_read(*this)) continue;
+    if (reader->store_ != 0) reader->own_arrays_.insert(key);
+    if (reader->read_arrays_.contains(key)) reader->read_arrays_[key] = array;
+  }
+}
+
+KeptValues Upstream::with_sums(KeptValues array) {
+  const Process process;
+  const auto kept = process->kept.find({array.store, array.name});
+  return kept != process->kept.end() && kept->second.set == array.set ? kept->second : array;
 }
 
 void Upstream::note_end(const EndedRun& own) {

@@ -6,8 +6,12 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "comm/communicator.hpp"
@@ -20,8 +24,14 @@ namespace sbx::run {
 struct EndedRun {
   UpstreamRun run{};
   std::string folder{};
-  std::uint8_t format = 0;  ///< See `Leeway::stepped_format`.
-  static auto fields(auto& s) { return std::tie(s.run, s.folder, s.format); }
+  std::uint8_t format = 0;        ///< See `Leeway::stepped_format`.
+  bool saves = false;             ///< Before its end. If not, only some starts find it in a store.
+  bool is_resumed = false;        ///< An earlier start had saved it.
+  std::uint64_t old_pass_id = 0;  ///< See `UpstreamRecord`.
+  std::vector<KeptValues> arrays{};  ///< Those of its last step.
+  static auto fields(auto& s) {
+    return std::tie(s.run, s.folder, s.format, s.saves, s.is_resumed, s.old_pass_id, s.arrays);
+  }
 };
 
 /// What the lossy runs that save nothing have ended with. It may differ in each start.
@@ -48,7 +58,10 @@ class Upstream {
   void begin(std::uint64_t store, UpstreamRecord stored);
   /// Adds those that have ended since, and returns whether there are any. Collective.
   bool find_late();
-  [[nodiscard]] UpstreamChange compare() const;
+  [[nodiscard]] UpstreamChange compare() const { return compare(listed_.runs, present_); }
+  /// The same without the runs that save nothing, and those that have solved their problem again.
+  [[nodiscard]] UpstreamChange find_edits() const;
+  [[nodiscard]] std::uint64_t old_pass_id() const { return listed_.old_pass_id; }
   [[nodiscard]] bool has_unsaved_run() const;
   /// Whether that `Handed::origin` is of a run that saves nothing.
   [[nodiscard]] static bool is_unsaved(std::uint64_t origin);
@@ -56,31 +69,47 @@ class Upstream {
   double take_unsaved_noise();
 
   /// The steps go with this start's runs from here on, and with those that it has left out, unless
-  /// the user `waives` these.
-  void adopt(bool waives);
+  /// the user `waives` these. Returns whether an earlier release's record has gained kept arrays.
+  bool adopt(bool waives);
   /// A pass begins.
   void start_over();
   /// For a save. A run that `is_independent` and has read nothing lists only the latest.
   [[nodiscard]] UpstreamRecord record(bool is_independent) const;
 
-  /// This run's results are being read. Every unfinished run on its ranks and thread may use them.
-  void note_read(const EndedRun& own) const;
+  /// This run's results are being read: that `array`, or else frames. Every unfinished run on its
+  /// ranks and thread may use them.
+  void note_read(const UpstreamRun& own, const std::optional<KeptValues>& array) const;
+  /// This run has kept that array after its end.
+  void note_kept(const KeptValues& array) const;
+  /// The same array with its sums, if this process has kept it.
+  [[nodiscard]] static KeptValues with_sums(KeptValues array);
   /// This run has ended, and is upstream of all that follow.
   void note_end(const EndedRun& own);
   /// The same for one that saves nothing. `origin` is its `Handed::origin`.
   void note_unsaved_end(std::uint64_t origin, const UnsavedNoise& noise);
 
  private:
+  using ArrayKey = std::pair<std::uint64_t, std::string>;  ///< A store and a name.
+
   bool gather(bool are_late);
+  void name_runs_of_0_6();
+  [[nodiscard]] UpstreamChange compare(const std::vector<UpstreamRun>& listed,
+                                       const std::vector<EndedRun>& present) const;
+  [[nodiscard]] bool has_replaced_array(const UpstreamRun& old, const EndedRun& now) const;
+  bool adopt_arrays();
+  [[nodiscard]] bool may_read(const Upstream& other) const;
 
   const comm::Communicator* comm_;
   std::string folder_;
   std::uint64_t store_ = 0;
   UpstreamRecord listed_;
   std::vector<EndedRun> present_;
-  std::vector<UpstreamRun> read_;  ///< In this start.
+  std::vector<UpstreamRun> read_;  ///< In this start, as are the next two.
+  std::map<ArrayKey, KeptValues> read_arrays_;
+  std::set<ArrayKey> own_arrays_;  ///< Its own loop has kept these in a finished run.
   std::atomic<std::thread::id> thread_ = std::this_thread::get_id();
-  bool is_reopened_ = false;  ///< It has ended before in this process.
+  bool is_reopened_ = false;   ///< It has ended before in this process.
+  bool is_on_worker_ = false;  ///< Its thread is not the first of its process.
   bool has_ended_ = false;
 };
 

@@ -36,14 +36,11 @@ struct RealSums {
   enum Row : std::uint8_t { values, squares, roots, root_squares, rows };
   std::array<double, rows * kSums> sums{};
 
-  // A marker such as infinity or 1e300 counts as a value of its own, and drowns no other.
   template <class T>
   void add(std::span<const std::byte> bytes, std::uint64_t place) {
-    constexpr double kMarker = 1e30;
     place /= sizeof(T);
     for_each_value<T>(bytes, [&](double value) {
-      if (!(std::abs(value) < kMarker))
-        value = std::isnan(value) ? 1e3 : std::asinh(std::clamp(value, -DBL_MAX, DBL_MAX));
+      value = without_marker(value);
       const double weight = weight_of(scramble(place + 1));
       const double root = std::sqrt(std::abs(value));
       const auto i = place++ % kSums;

@@ -2,6 +2,9 @@
 // the ranks, so each order that fits its sizes gets a form. Every call is collective.
 #pragma once
 
+#include <algorithm>
+#include <cfloat>
+#include <cmath>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -13,6 +16,13 @@ namespace sbx::run {
 
 /// A model is often worked out in `float`, by functions whose last digits depend on the CPU.
 inline constexpr double kInputShare = 2e-6;
+
+/// A marker such as infinity or 1e300 counts as a value of its own, and drowns no other.
+inline double without_marker(double value) {
+  constexpr double kMarker = 1e30;
+  if (std::abs(value) < kMarker) return value;
+  return std::isnan(value) ? 1e3 : std::asinh(std::clamp(value, -DBL_MAX, DBL_MAX));
+}
 
 /// `array` is the protected one whose boxes the values may follow, or null.
 std::vector<InputForm> take_forms(const comm::Communicator& comm, const InputPart& values,

@@ -12,8 +12,7 @@ namespace sbx::run {
 
 std::uint64_t Checks::signed_settings() const {
   std::uint64_t program = subject_.provenance.program;
-  if (!has_sums(subject_.provenance))
-    program = take_provenance(*subject_.comm, true, 0, {}).program;
+  if (!has_sums(subject_.provenance)) program = digest_of_program(*subject_.comm);
   const auto key = Certificates::key_of(
       program, digest_of_boxes(subject_), static_cast<std::int64_t>(compress_), tolerance_,
       validated_, std::max(subject_.last_step, subject_.budget_steps),

@@ -82,3 +82,22 @@ def test_the_watch_keeps_no_variable_alive(tmp_path: Path) -> None:
                     assert work() is None
             run.solve(**count(u), after_step=drop)
     start()""", tmp_path)
+
+
+def test_so_is_a_whole_of_which_views_were_protected(tmp_path: Path) -> None:
+    check("""
+    folders = map(str, range(100))
+    def start(whole, view, body):
+        first = np.ones((2, *u.shape))
+        scope = dict(y=eval(whole), first=first, np=np)
+        exec("def step(n):\\n global y\\n " + body, scope)
+        with open_run(next(folders), 9) as run:
+            run.protect_field("u", eval(view, scope), *where)
+            run.no_test_steps()
+            run.solve(scope["step"])
+    for whole, view in (("first", "y[0]"), ("first.reshape(2, -1)", "y[1].reshape(first[0].shape)"),
+                        ("first[1].ravel()", "y.reshape(first[0].shape)")):
+        for body in "y = y + 1", "y = y + first.max()":
+            assert "bound its name" in refusal(start, whole, view, body), (whole, body)
+        for body in "y += 1", "old = y; y = y + 1; old[...] = y; y = old", "y = y + 0":
+            start(whole, view, body)""", tmp_path)

@@ -67,76 +67,86 @@ TEST(RestartPolicy, RefusesWhatNoWordCanMend) {
 }
 
 TEST(RestartPolicy, AsksAboutAnEarlierRunThatMayHaveReachedTheSteps) {
-  // With no word, with keep, with redo, if it is independent, and in the two kinds of restart.
-  const std::array<Requested, 6> starts{{kSame,
-                                         {.last_step = kSteps, .word = UpstreamWord::keep},
-                                         {.last_step = kSteps, .word = UpstreamWord::redo},
-                                         {.last_step = kSteps, .is_independent = true},
-                                         {.last_step = kSteps, .restart = Restart::of_run},
-                                         {.last_step = kSteps, .restart = Restart::of_job}}};
+  // With no word, with keep, with redo, if it is independent, in a restart that has only worked
+  // runs out again, and in restarts after an edit, with and without steps left.
+  const std::array<Requested, 7> starts{
+      {kSame,
+       {.last_step = kSteps, .word = UpstreamWord::keep},
+       {.last_step = kSteps, .word = UpstreamWord::redo},
+       {.last_step = kSteps, .is_independent = true},
+       {.last_step = kSteps, .has_steps_left = true, .is_restart = true},
+       {.last_step = kSteps, .has_steps_left = true, .is_restart = true},
+       {.last_step = kSteps, .is_restart = true}}};
+  constexpr std::size_t kFirstAfterEdit = 5;
   struct Row {
     const char* what;
     Stored stored;
     Differences differences;
-    std::array<Action, 6> actions;
+    std::array<Action, 7> actions;
   };
   const UpstreamChange other{.has_other_result = true};
   const UpstreamChange left_out{.has_left_out_run = true};
   const UpstreamChange read{.has_other_result = true, .has_other_read = true};
   const UpstreamChange retaken{
       .has_other_result = true, .has_other_read = true, .has_retaken_read = true};
-  const UpstreamChange swapped{
-      .has_added_run = true, .has_left_out_run = true, .has_swapped_run = true};
+  const UpstreamChange swapped{.has_added_run = true, .has_left_out_run = true};
   const std::vector<Row> rows{
       {"a plain shot after another",
        kPlain,
        {.upstream = other},
-       {resume, resume, resume, resume, resume, resume}},
+       {resume, resume, resume, resume, resume, resume, resume}},
       {"a sum after another result",
        kSum,
        {.upstream = other},
-       {refuse, resume, rerun, resume, resume, resume}},
+       {refuse, resume, rerun, resume, resume, refuse, refuse}},
       {"after an added run",
        kSum,
        {.upstream = {.has_added_run = true}},
-       {refuse, resume, rerun, resume, resume, resume}},
+       {refuse, resume, rerun, resume, resume, refuse, refuse}},
       {"without a run",
        kSum,
        {.upstream = left_out},
-       {refuse, resume, rerun, resume, resume, resume}},
+       {refuse, resume, rerun, resume, resume, rerun, resume}},
       {"after one in another's place",
        kSum,
        {.upstream = swapped},
-       {refuse, resume, rerun, resume, resume, refuse}},
+       {refuse, resume, rerun, resume, resume, refuse, refuse}},
       {"a reader of other frames",
        kPlain,
        {.upstream = read},
-       {refuse, resume, rerun, refuse, resume, resume}},
+       {refuse, resume, rerun, refuse, resume, refuse, refuse}},
+      {"of only some of the runs that it has read",
+       kPlain,
+       {.upstream = {.has_left_out_run = true, .has_left_out_read = true}},
+       {refuse, resume, rerun, refuse, resume, rerun, resume}},
       {"of a second pass",
        kPlain,
        {.upstream = retaken},
-       {rerun, resume, rerun, rerun, rerun, rerun}},
+       {rerun, resume, rerun, rerun, rerun, rerun, rerun}},
       {"another handed sum",
        kPlain,
        {.has_other_handed_sum = true},
-       {refuse, resume, rerun, refuse, resume, resume}},
+       {refuse, resume, rerun, refuse, resume, resume, resume}},
       {"a sum that starts over anyway",
        kSum,
        {.is_too_lossy = true, .upstream = other},
-       {resume, resume, rerun, resume, resume, resume}},
+       {resume, resume, rerun, resume, resume, refuse, refuse}},
       {"but would lack a run",
        kSum,
        {.is_too_lossy = true, .upstream = left_out},
-       {refuse, resume, rerun, resume, resume, resume}},
+       {refuse, resume, rerun, resume, resume, rerun, resume}},
       {"a run whose frames are erased",
        {.steps = kSteps, .has_erased_frames = true},
        {.upstream = other},
-       {resume, resume, rerun, resume, resume, resume}},
+       {resume, resume, rerun, resume, resume, resume, resume}},
   };
   for (const Row& row : rows) {
-    for (std::size_t i = 0; i < starts.size(); ++i)
-      EXPECT_EQ(decide(row.stored, starts[i], row.differences).action, row.actions[i])
+    for (std::size_t i = 0; i < starts.size(); ++i) {
+      Differences differences = row.differences;
+      if (i >= kFirstAfterEdit) differences.edits = differences.upstream;
+      EXPECT_EQ(decide(row.stored, starts[i], differences).action, row.actions[i])
           << row.what << ", start " << i;
+    }
   }
 }
 
@@ -155,7 +165,22 @@ TEST(RestartPolicy, LetsAProgramExtendItsOwnWindowsAndDealItsShotsAnew) {
   EXPECT_EQ(decide(kSum, team, dealt).action, resume);
 }
 
-TEST(RestartPolicy, NeverAsksARunsOwnRestartNorDropsItsStepsForAWord) {
+TEST(RestartPolicy, LetsARestartGoOnWithTheNextWindowOrAnotherTeamsShots) {
+  const UpstreamChange longer{.has_other_result = true};
+  Requested restart{.last_step = 2 * kSteps, .has_steps_left = true, .is_restart = true};
+  Stored stored = kSum;
+  EXPECT_EQ(decide(stored, restart, {.upstream = longer, .edits = longer}).action, refuse);
+  stored.has_ended = true;
+  EXPECT_EQ(decide(stored, restart, {.upstream = longer, .edits = longer}).action, resume);
+
+  const UpstreamChange dealt{.has_added_run = true, .has_left_out_run = true};
+  restart.has_independent_teams = true;
+  EXPECT_EQ(decide(kSum, restart, {.upstream = dealt, .edits = dealt}).action, refuse);
+  restart.is_in_team = true;
+  EXPECT_EQ(decide(kSum, restart, {.upstream = dealt, .edits = dealt}).action, resume);
+}
+
+TEST(RestartPolicy, NeverAsksARestartWithNoEditNorDropsItsStepsForAWord) {
   std::mt19937 random(1);
   const auto coin = [&] { return random() % 2 == 0; };
   for (int trial = 0; trial < 10'000; ++trial) {
@@ -165,7 +190,7 @@ TEST(RestartPolicy, NeverAsksARunsOwnRestartNorDropsItsStepsForAWord) {
                         .has_steps_left = coin(),
                         .is_independent = coin(),
                         .has_independent_teams = coin(),
-                        .restart = Restart::of_run,
+                        .is_restart = true,
                         .word = static_cast<UpstreamWord>(random() % 3)};
     const UpstreamChange change{"",     coin(), coin(), coin(), coin(), coin(),
                                 coin(), coin(), coin(), coin(), coin()};

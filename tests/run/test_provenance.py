@@ -83,20 +83,23 @@ def test_a_new_folder_does_not_go_on_from_other_sums(condition: str, weight: str
     assert image in launch(tmp_path, edited, tmp_path / "b", "20", weight, "named").split()
 
 
-def test_the_launchers_restart_compares_only_the_inputs(tmp_path: Path) -> None:
-    # The first start fails after step 10, and leaves the next another text.
-    program = "is_again = False\n" + PROGRAM.replace("CONDITION", "1") + """
+def test_the_launchers_restart_compares_the_inputs_and_the_program(tmp_path: Path) -> None:
+    # The first start fails after step 10.
+    program = PROGRAM.replace("CONDITION", "1").replace("rows = ", """import os
+is_again = os.path.exists(out + ".again")
+rows = """, 1).replace("int(steps)", "20 if is_again else 10") + """
 if not is_again:
-    text = open(__file__).read()
     comm.Barrier()
     if comm.rank == 0:
-        with open(__file__, "w") as script:
-            script.write(text.replace("False", "True", 1))
+        open(out + ".again", "w").close()
+        pass
     comm.Barrier()
     comm.Abort(70)
 """
-    program = program.replace("int(steps)", "20 if is_again else 10")
     assert "210" in launch(tmp_path, program, tmp_path / "out", "0", "1").split()
-    program = program.replace("float(weight)", "1.0 + is_again")
     with pytest.raises(AssertionError, match="the input weights has other values"):
-        launch(tmp_path, program, tmp_path / "edited", "0", "1")
+        launch(tmp_path, program.replace("float(weight)", "1.0 + is_again"), tmp_path / "input",
+               "0", "1")
+    with pytest.raises(AssertionError, match="edited or rebuilt during its job"):
+        launch(tmp_path, program.replace("  pass", "  print('#', file=open(__file__, 'a'))"),
+               tmp_path / "text", "0", "1")

@@ -157,6 +157,24 @@ def digest(caller: Globals, of_code: bool) -> int | None:
     return int.from_bytes(whole.digest()[:8], "little")
 
 
+def list_first(caller: Globals) -> str:
+    """The file and the hash of each part of that digest that has both, by the module's name."""
+    modules = [main_globals(), *own_modules(seen, caller)]
+    return json.dumps({str(module.get("__name__")): (os.path.abspath(module["__file__"]), code.hex())
+                       for module in filter(has_file, modules) if (code := hash_of(module, True))})
+
+
+def has_edit_of_first(listed: str) -> bool:
+    """A start may import other modules than the last, or compile one into a new folder."""
+    for name, (file, old) in json.loads(listed or "{}").items():
+        module = main_globals() if name == "__main__" else next(iter(loaded_modules({name})), {})
+        if not has_file(module) or module["__file__"].endswith(".so"):
+            module = {"__file__": file}
+        if (code := hash_of(module, True)) and code.hex() != old:
+            return True
+    return False
+
+
 def present(listed: str) -> dict[str, tuple[str, str, str]]:
     """The late modules and installed packages. The listed ones are as an import would find them."""
     all_names = set(sys.modules.copy())

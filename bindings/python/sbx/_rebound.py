@@ -3,6 +3,7 @@ old one. See journal/bugs/python-image-bound-anew.md."""
 
 import dis
 import inspect
+import itertools
 import sys
 import weakref
 import zlib
@@ -74,13 +75,50 @@ class Item:
     first_checksum: int
 
 
+def root_of(array: Any) -> Any:
+    return list(_names.with_bases(array))[-1]
+
+
+class Way:
+    """A path that led to an item, or to an array that it is a view of, as with `y` and `y[0]`."""
+
+    def __init__(self, path: _names.Path, end: Any, item: Item) -> None:
+        self.path, self.item = path, item
+        self.layout = None if end is item.array() else dict(
+            shape=end.shape, dtype=end.dtype, strides=end.strides,
+            offset=end.ctypes.data - root_of(end).ctypes.data)
+
+    def first_end(self) -> Any:
+        """That array may be gone, while the item keeps its memory."""
+        array = self.item.array()
+        if self.layout is None:
+            return array
+        return np.ndarray(buffer=root_of(array).ravel("K"), **self.layout)
+
+    def holds(self, variables: object) -> bool:
+        return covers(_names.follow(variables, self.path), self.item.array())
+
+    def replacement(self, variables: object) -> Any:
+        """The other array that it leads to now, or None."""
+        end = _names.follow(variables, self.path)
+        return end if not self.holds(variables) and replaces(end, self.first_end()) else None
+
+
+def covers(whole: object, array: Any) -> bool:
+    if whole is array or not _names.is_array(whole):
+        return whole is array
+    root = root_of(array)
+    return bool(whole.nbytes >= array.nbytes and root_of(whole) is root and root.flags.forc
+                and np.shares_memory(whole, array))
+
+
 @dataclass
 class Names:
     """The ways in which one scope reached an item as it began."""
     item: Item
-    paths: list[_names.Path]
-    updated: list[_names.Path]  # All of a sum's. Of a field's, those as in `u = u + v`.
-    summed: list[_names.Path]  # Those of a sum that its loop binds anew only from themselves.
+    ways: list[Way]
+    updated: list[Way]  # All of a sum's. Of a field's, those as in `u = u + v`.
+    summed: list[Way]  # Those of a sum that its loop binds anew only from themselves.
     has_moved: bool = False  # One of the updated has, in some body.
     # Of the array and of what a summed name led to, as that first moved.
     checksums_when_parted: tuple[int, int] | None = None
@@ -89,21 +127,19 @@ class Names:
 
     def have_left(self, variables: object) -> bool:
         """Whether none has led to the array in two looks in a row, between which it stood still."""
-        array: Any = self.item.array()
         self.has_moved = self.has_moved or any(
-            replaces(_names.follow(variables, path), array) for path in self.updated)
-        ends = [_names.follow(variables, path) for path in self.paths]
+            way.replacement(variables) is not None for way in self.updated)
         before, self.checksum_when_left = self.checksum_when_left, None
-        if any(end is array for end in ends) or not any(replaces(end, array) for end in ends):
+        if (any(way.holds(variables) for way in self.ways)
+                or all(way.replacement(variables) is None for way in self.ways)):
             return False
-        self.checksum_when_left = checksum_of(array)
+        self.checksum_when_left = checksum_of(self.item.array())
         return self.checksum_when_left == before
 
     def follow_sum(self, variables: object) -> None:
-        array: Any = self.item.array()
-        for path in [] if self.has_gone_on else self.summed[:1]:
-            if replaces(new := _names.follow(variables, path), array):
-                now = checksum_of(array), checksum_of(new)
+        for way in [] if self.has_gone_on else self.summed[:1]:
+            if (new := way.replacement(variables)) is not None:
+                now = checksum_of(self.item.array()), checksum_of(new)
                 self.checksums_when_parted = self.checksums_when_parted or now
                 self.has_gone_on = now[1] != self.checksums_when_parted[1]
 
@@ -142,14 +178,16 @@ class Watch:
         words = _names.words_in(code) if code else set()
         bound = assignments_in(code) if code else {}
         reached = _names.reach(variables, {*words, *vars(variables), "__call__"})
-        for item in self.items:
-            paths = [path for path, end in reached if end is item.array()]
-            ways = [(path, bound.get(_names.word_of(path), [])) for path in paths]
-            updated = [path for path, lines in ways if item.is_sum or any(lines)]
-            summed = [path for path, lines in ways
+        # The loop may keep its name for the item and move that for a whole, or the other way round.
+        for item, is_itself in itertools.product(self.items, (True, False)):
+            ways = [Way(path, end, item) for path, end in reached
+                    if (end is item.array()) == is_itself and covers(end, item.array())]
+            bindings = [(way, bound.get(_names.word_of(way.path), [])) for way in ways]
+            updated = [way for way, lines in bindings if item.is_sum or any(lines)]
+            summed = [way for way, lines in bindings
                       if item.is_sum and lasts and any(lines) and lines.count(False) < 2]
-            if paths:
-                yield Names(item, paths, updated, summed)
+            if ways:
+                yield Names(item, ways, updated, summed)
 
     def look(self, scope: Any) -> str:
         """Names an item that this scope has left since the first look at it, or nothing."""

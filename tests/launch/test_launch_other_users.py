@@ -1,5 +1,5 @@
 """No other user of a host can read a job's stores, or steer its writes. The job runs as root, whom
-no file's mode holds back, and a folder that was given away stands for one that another user made."""
+no file's mode holds back. A folder that was given away stands for one that another user made."""
 import os
 import shutil
 import stat

@@ -276,9 +276,9 @@ def test_a_lost_mount_is_the_machines_fault(tmp_path: Path, error: str) -> None:
           return strstr(path, ".staging-") ? errno = {error}, -1 : mkdirat(-100, path, mode);
         }}""")
     subprocess.check_call(["cc", "-shared", "-fPIC", "lost.c", "-o", "lost.so"], cwd=tmp_path)
-    command = ["env", f"LD_PRELOAD={tmp_path}/lost.so", BUILD / "bin/sbx-wave",
-               write_run(tmp_path, small_shot()), "--out", tmp_path / "out"]
-    assert "cannot write in --out" in mpirun(command, (1,), HALTED).stderr
+    result = mpirun(["env", f"LD_PRELOAD={tmp_path}/lost.so", BUILD / "bin/sbx-wave",
+                     write_run(tmp_path, small_shot()), "--out", tmp_path / "out"], (1,), HALTED)
+    assert "cannot write in --out" in result.stderr
 
 
 def test_each_folder_of_parts_lies_beside_its_list(tmp_path: Path) -> None:

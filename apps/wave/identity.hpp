@@ -27,4 +27,8 @@ void keep_stored_problem(const Team& team, Settings& settings, std::uint64_t mod
 void admit_start(const Team& team, const Settings& settings, const std::filesystem::path& out,
                  std::int64_t steps_done);
 
+/// The same words for a finished shot that is skipped. Collective.
+void name_flaw_of_result(const Team& team, Settings settings, std::uint64_t model_digest,
+                         const std::filesystem::path& out);
+
 }  // namespace wave

@@ -58,15 +58,18 @@ struct StoredKinds {
   bool without_archive = false;
 };
 
-/// Of all machines. They may be merged in any order, and any number of times.
+/// Of all machines, in batches of `kMost`. They may be merged in any order, and any number of
+/// times.
 struct ArchiveDoubts {
   static constexpr std::size_t kMost = 256;
 
   std::vector<RunFinding> runs{};  ///< By key. One that is settled stays, with no `lack`.
   bool names_archive = false;
   std::int32_t least_machines = INT32_MAX;
+  std::uint64_t first_run = 0;  ///< Earlier batches have settled all doubts of the runs before it.
 
   void add(const RunFinding& doubt) {
+    if (doubt.run < first_run) return;
     const auto place = std::ranges::lower_bound(runs, doubt.key(), {}, &RunFinding::key);
     if (place != runs.end() && place->key() == doubt.key()) {
       place->lack = std::min(place->lack, doubt.lack);
@@ -87,6 +90,9 @@ struct ArchiveDoubts {
   void merge(const ArchiveDoubts& other) {
     names_archive |= other.names_archive;
     least_machines = std::min(least_machines, other.least_machines);
+    if (other.first_run > first_run) runs.clear();
+    first_run = std::max(first_run, other.first_run);
+    if (other.first_run < first_run) return;
     for (const RunFinding& doubt : other.runs) add(doubt);
   }
   void settle_by(const StoreFindings& found) {
@@ -94,6 +100,16 @@ struct ArchiveDoubts {
       const auto settles = [&](const RunFinding& own) { return own.settles(doubt); };
       if (std::ranges::any_of(found.runs, settles)) doubt.lack.clear();
     }
+  }
+
+  /// Once every machine has added its findings: if a full batch is settled, begins the next.
+  bool begin_next_batch() {
+    const auto is_open = [](const RunFinding& doubt) { return !doubt.lack.empty(); };
+    if (runs.size() < kMost || runs.back().run == first_run || std::ranges::any_of(runs, is_open))
+      return false;
+    first_run = runs.back().run;
+    runs.clear();
+    return true;
   }
 
   /// Empty if the disks may be wiped. Fewer `unreadable` stores than `copies` can hide no run.
@@ -108,7 +124,9 @@ struct ArchiveDoubts {
   }
 
   bool operator==(const ArchiveDoubts&) const = default;
-  static auto fields(auto& s) { return std::tie(s.runs, s.names_archive, s.least_machines); }
+  static auto fields(auto& s) {
+    return std::tie(s.runs, s.names_archive, s.least_machines, s.first_run);
+  }
 };
 
 /// For a machine that can ask no other.

@@ -106,10 +106,13 @@ std::vector<Json> needed_of(const Json& checkpoints) {
   return needed;
 }
 
-/// For a run of which no archive was found: the one that its last start has named, if that lies in
-/// the `searched` places and would not let a job end with 0.
-Path find_lost_archive(const Catalog& catalog, const std::vector<Path>& searched) {
-  if (catalog.has_archive()) return {};
+/// What the test for exit code 0 says of the archive that a run's last start has named.
+struct NamedArchive {
+  Path lost{};  ///< Its place, if that was searched and no archive of the run was found.
+  bool is_on_tape = false;
+};
+
+NamedArchive look_at_named_archive(const Catalog& catalog, const std::vector<Path>& searched) {
   const auto files = checkpoint::posix_file_system();
   std::optional<HeldRun> last;
   for (const Path& root : catalog.machines()) {
@@ -126,28 +129,30 @@ Path find_lost_archive(const Catalog& catalog, const std::vector<Path>& searched
     const Path folder = canonical(path);
     return std::ranges::mismatch(folder, archive).in1 == folder.end();
   };
-  if (std::ranges::none_of(searched, has_it)) return {};
-  const ArchiveState state =
-      look_at_archive(*files, *last, checkpoint::Mending::nothing, {.enough_bytes = 0});
-  return state.kind <= ArchiveState::Kind::moved ? Path() : archive;
+  const bool may_be_lost = !catalog.has_archive() && std::ranges::any_of(searched, has_it);
+  if (!may_be_lost && !exists(archive / checkpoint::kMovedName, ignored)) return {};
+  const auto kind =
+      look_at_archive(*files, *last, checkpoint::Mending::nothing, {.enough_bytes = 0}).kind;
+  return {may_be_lost && kind > ArchiveState::Kind::moved ? archive : Path(),
+          kind == ArchiveState::Kind::moved};
 }
 
 /// It must have its best checkpoint whole, and nothing older than it was last given.
-std::string fault_of_archive(const Path& lost, const Catalog& catalog, const Json& checkpoints,
-                             const LoggedSaves& logged, bool is_one_step) {
+std::string fault_of_archive(const NamedArchive& named, const Catalog& catalog,
+                             const Json& checkpoints, const LoggedSaves& logged, bool is_one_step) {
   Json archived = Json::array();
   std::copy_if(checkpoints.begin(), checkpoints.end(), std::back_inserter(archived),
                [](const Json& one) { return one["archived"].get<bool>(); });
   for (const Json& one : needed_of(archived)) {
     if (!one["missing_in_archive"].empty()) return "the archive lacks files";
   }
-  if (!lost.empty()) {
+  if (!named.lost.empty()) {
     return fmt::format(fmt::runtime(logged.archived_step ? "its archive is gone from {}"
                                                          : "it was never archived in {}"),
-                       lost.string());
+                       named.lost.string());
   }
   if (archived.empty() && catalog.machines().empty()) return "no readable manifest";
-  if (is_one_step || !catalog.has_archive()) return "";
+  if (is_one_step || !catalog.has_archive() || named.is_on_tape) return "";
   if (archived.empty()) return "the archive has no checkpoint";
 
   const auto best = std::ranges::find_if(
@@ -190,7 +195,7 @@ std::string fault_of_machines(const Catalog& catalog, const Json& checkpoints,
 }
 
 /// Why the run fails, or nothing. Any damage counts.
-std::string fault_of(const Path& lost_archive, const Catalog& catalog, const Json& checkpoints,
+std::string fault_of(const NamedArchive& named, const Catalog& catalog, const Json& checkpoints,
                      const LoggedSaves& logged, const std::optional<Share>& share,
                      bool is_one_step) {
   const bool is_unsaved = (logged.has_started && !logged.has_saved) || catalog.is_unused();
@@ -200,7 +205,7 @@ std::string fault_of(const Path& lost_archive, const Catalog& catalog, const Jso
                   [](auto& one) { return !one["damaged"].empty(); })) {
     return "files are damaged";
   }
-  std::string fault = fault_of_archive(lost_archive, catalog, checkpoints, logged, is_one_step);
+  std::string fault = fault_of_archive(named, catalog, checkpoints, logged, is_one_step);
   if (!fault.empty() || catalog.machines().empty()) return fault;
   return fault_of_machines(catalog, checkpoints, share, is_one_step);
 }
@@ -253,8 +258,8 @@ Json verify_run(const StoreArguments& arguments, const checkpoint::StoredRun& ru
   for (const auto* checkpoint : series::select(catalog, arguments.step)) {
     checkpoints.push_back(verify_one(catalog, *checkpoint, logged, share));
   }
-  std::string fault = fault_of(find_lost_archive(catalog, arguments.paths), catalog, checkpoints,
-                               logged, share, arguments.step.has_value());
+  std::string fault = fault_of(look_at_named_archive(catalog, arguments.paths), catalog,
+                               checkpoints, logged, share, arguments.step.has_value());
   for (const Path& backup : run.backups) {
     StoreArguments alone;
     alone.paths = {backup};

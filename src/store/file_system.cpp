@@ -60,13 +60,21 @@ class PosixFileSystem final : public FileSystem {
   explicit PosixFileSystem(Path store) : store_(std::move(store)) {}
 
   std::vector<std::string> list(const Path& folder) override {
+    return list_slowly(folder, [] {});
+  }
+
+  std::vector<std::string> list_slowly(const Path& folder,
+                                       const std::function<void()>& on_name) override {
     std::error_code error;
     const fs::directory_iterator entries(folder, error);
     if (error && !is_gone(error)) {
       throw std::system_error(error, "cannot list " + folder.string());
     }
     std::vector<std::string> names;
-    for (const auto& entry : entries) names.push_back(entry.path().filename());
+    for (const auto& entry : entries) {
+      names.push_back(entry.path().filename());
+      on_name();
+    }
     return names;
   }
 

@@ -23,6 +23,11 @@ class FileSystem {
 
   /// The names in `folder`; none if it does not exist.
   virtual std::vector<std::string> list(const Path& folder) = 0;
+  /// The same, which calls `on_name` for each as the disk gives it.
+  virtual std::vector<std::string> list_slowly(const Path& folder,
+                                               const std::function<void()>& /*on_name*/) {
+    return list(folder);
+  }
   /// Fewer than `count` bytes only at the end of the file.
   virtual std::vector<std::byte> read(const Path& file, std::int64_t offset,
                                       std::int64_t count) = 0;

@@ -87,6 +87,15 @@ Inventory Store::list(const Incarnation& holder) const {
     if (each > holder) continue;
     for (auto& name : files_->list(folder_of(each))) names.insert(std::move(name));
   }
+  // Manifests come first in the order of names. With none, a record may be the only sign of a save.
+  const auto read_if_sound = [&](const std::string& name) {
+    try {
+      return read_record(name);
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::io_error || found.manifests.empty()) throw;
+      return Buffer();
+    }
+  };
   for (const auto& name : names) {
     if (const auto set = parse_manifest_name(name)) found.manifests.push_back(*set);
     if (const auto set = parse_list_name(name)) found.lists.push_back(*set);
@@ -94,7 +103,7 @@ Inventory Store::list(const Incarnation& holder) const {
     if (const auto set = parse_refusal_name(name)) found.refusals.push_back(*set);
     if (const auto piece = parse_piece_name(name)) found.pieces.push_back(*piece);
     if (name == kMarkName) {
-      found.mark = unseal_if_whole<Mark>(read_record(name));
+      found.mark = unseal_if_whole<Mark>(read_if_sound(name));
       if (!found.mark) found.damaged.push_back(name);
     }
     if (name == kReachedName) {
@@ -108,7 +117,7 @@ Inventory Store::list(const Incarnation& holder) const {
       if (const auto older = unseal_if_whole<Mark>(bytes)) found.reached = older->saved;
     }
     if (name != kRosterName) continue;
-    if (const auto roster = unseal_if_whole<Roster>(read_record(name))) {
+    if (const auto roster = unseal_if_whole<Roster>(read_if_sound(name))) {
       found.start = roster->start;
     } else {
       found.damaged.push_back(name);

@@ -167,6 +167,8 @@ bool may_show(FileSystem& files, const Path& folder, const Test& test) {
   }
 }
 
+}  // namespace
+
 void remove_tree(FileSystem& files, const Path& path) {
   try {
     return files.remove(path);
@@ -176,8 +178,6 @@ void remove_tree(FileSystem& files, const Path& path) {
   for (const auto& name : files.list(path)) remove_tree(files, path / name);
   files.remove(path);
 }
-
-}  // namespace
 
 Path place_apart(const Path& folder, std::uint64_t run) {
   return own_place(folder).string() + ending_of(run);

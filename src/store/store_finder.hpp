@@ -43,6 +43,8 @@ struct RunStore {
   static auto fields(auto& s) { return std::tie(s.address, s.manifests, s.folders, s.is_orphan); }
 };
 
+void remove_tree(FileSystem& files, const Path& path);
+
 /// Where a run that was in `folder` goes, on a machine that has no store for it.
 Path place_apart(const Path& folder, std::uint64_t run);
 

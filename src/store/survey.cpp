@@ -23,10 +23,26 @@ Error no_store(const Path& path) {
   return {Exit::bad_input, fmt::format("{} is no store, and has none inside it", path.string())};
 }
 
-bool has(const Path& folder, const char* name) {
-  std::error_code ignored;
-  return fs::exists(folder / name, ignored);
+Error unreadable(const Path& path, const std::error_code& error) {
+  return {Exit::bad_input,
+          fmt::format("cannot look for stores in {}: {}. Mend it, or name the stores",
+                      path.string(), error.message())};
 }
+
+/// What cannot be looked at may be a store, so only what is surely not there counts as absent.
+bool is_absent(const std::error_code& error) {
+  return error == std::errc::no_such_file_or_directory || error == std::errc::not_a_directory ||
+         error == std::errc::too_many_symbolic_link_levels;
+}
+
+fs::file_status status_of(const Path& path) {
+  std::error_code error;
+  const fs::file_status status = fs::status(path, error);
+  if (error && !is_absent(error)) throw unreadable(path, error);
+  return status;
+}
+
+bool has(const Path& folder, const char* name) { return fs::exists(status_of(folder / name)); }
 
 bool lies_in(const Path& path, const Path& folder) {
   return std::ranges::mismatch(folder, path).in1 == folder.end();
@@ -35,11 +51,7 @@ bool lies_in(const Path& path, const Path& folder) {
 std::vector<Path> entries_of(const Path& folder) {
   std::error_code error;
   const fs::directory_iterator entries(folder, error);
-  if (error && !is_gone(error) && error != std::errc::not_a_directory) {
-    throw Error(Exit::bad_input,
-                fmt::format("cannot look for stores in {}: {}. Mend it, or name the stores",
-                            folder.string(), error.message()));
-  }
+  if (error && !is_absent(error)) throw unreadable(folder, error);
   return {begin(entries), end(entries)};
 }
 
@@ -55,7 +67,7 @@ bool is_store(const Path& folder, std::string_view marker) {
 void find_stores(const Path& folder, const char* marker, SetAside aside, std::set<Path>& visited,
                  std::set<Path>& found) {
   std::error_code ignored;
-  if (!fs::is_directory(folder, ignored)) return;
+  if (!fs::is_directory(status_of(folder))) return;
   const Path real = fs::canonical(folder, ignored);
   if (!visited.insert(real).second) return;
   if (is_store(real, marker)) found.insert(real);

@@ -12,9 +12,14 @@ class WatchedFiles final : public FileSystem {
   WatchedFiles(FileSystem& files, std::atomic<bool>& has_moved)
       : files_(&files), has_moved_(&has_moved) {}
 
-  std::vector<std::string> list(const Path& folder) override { return next().list(folder); }
+  std::vector<std::string> list(const Path& folder) override {
+    return next().list_slowly(folder, [this] { next(); });
+  }
   std::vector<std::byte> read(const Path& file, std::int64_t offset, std::int64_t count) override {
     return next().read(file, offset, count);
+  }
+  void uncache(const Path& file, std::int64_t offset, std::int64_t count) override {
+    next().uncache(file, offset, count);
   }
   void write_and_sync(const Path& file, std::int64_t offset,
                       std::span<const std::byte> bytes) override {
@@ -28,6 +33,7 @@ class WatchedFiles final : public FileSystem {
   void rename(const Path& from, const Path& to) override { next().rename(from, to); }
   void link(const Path& file, const Path& name) override { next().link(file, name); }
   void remove(const Path& path) override { next().remove(path); }
+  std::optional<Inode> inode_of(const Path& folder) override { return next().inode_of(folder); }
   std::optional<Status> status_of(const Path& path) override { return next().status_of(path); }
   std::int64_t birth_of(const Path& path) override { return next().birth_of(path); }
   bool is_occupied(const Path& folder) override { return next().is_occupied(folder); }

@@ -113,13 +113,12 @@ class Chain:
             return
         place = self.draw.choice(places)
         print(kind, place)
-        # A damaged file must not be a link to one that only the archives have.
         files = sorted(place.glob("checkpoints/*/*-step*"), key=lambda file: file.name[25:])
         tenants = [shot for shot in self.shots + self.left if self.root / shot.archive == place]
         if kind in ("purge", "rot") and files:
             file = self.draw.choice(files)
             content = file.read_bytes()
-            file.unlink()
+            file.unlink()  # It may be a link to one that only the archives have.
             if kind == "rot":
                 file.write_bytes(content[::-1])
         elif kind == "lose" and self.is_held(place):

@@ -69,6 +69,16 @@ def test_a_run_that_a_later_job_has_archived_may_go_to_tape(tmp_path: Path) -> N
     assert not (tmp_path / "archive/checkpoints").exists()
 
 
+def test_verify_takes_no_old_copy_for_an_archive_that_is_on_tape(tmp_path: Path) -> None:
+    shot(tmp_path, "out", 10)
+    run(["cp", "-a", tmp_path / "archive", tmp_path / "old"])
+    shot(tmp_path, "out", 20)
+    shutil.rmtree(tmp_path / "archive/checkpoints")
+    sbx("verify", tmp_path, code=1)
+    (tmp_path / "archive/moved").touch()
+    sbx("verify", tmp_path)
+
+
 def test_a_survey_that_moves_without_its_archive_gets_the_new_one(tmp_path: Path) -> None:
     shot(tmp_path, "old/out/first", 10, "old/archive/first")
     shutil.rmtree(tmp_path / "old/archive")

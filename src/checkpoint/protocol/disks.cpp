@@ -122,7 +122,8 @@ Task<> Disks::perform(Errand errand, Work work) {
                    Fault::disk_failing);
   };
 
-  if (errand.is_long) {
+  // An archive has a file for each rank of each part, which may take minutes to list.
+  if (errand.is_long || (errand.place == Place::archive && !is_brisk)) {
     work = [inner = std::move(work), &queue](const Store& store) {
       WatchedFiles files(store.files(), queue.has_moved);
       inner(store.through(files));

@@ -1,0 +1,112 @@
+"""An archive counts for what can be read from it, however its disk ails."""
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.checkpoint.folders import COUNTER, preload, sbx, start
+from tests.checkpoint.test_finished_jobs import ON, SHOTS, archived_step
+from tests.checkpoint.test_moved_archives import shot
+from tests.support.mpirun import declared, needs_open_mpi
+
+pytestmark = needs_open_mpi
+# Takes a pattern for the paths that ail, and the call that is replaced.
+SHIM = r"""
+    #define _GNU_SOURCE
+    #include <dirent.h>
+    #include <dlfcn.h>
+    #include <errno.h>
+    #include <fnmatch.h>
+    #include <signal.h>
+    #include <stdio.h>
+    #include <string.h>
+    #include <sys/stat.h>
+    #include <unistd.h>
+    static int is_hit(int file, const char *path) {
+      char link[32], name[4096] = {0};
+      sprintf(link, "/proc/self/fd/%%d", file);
+      if (!path && readlink(link, name, sizeof name - 1) < 0) return 0;
+      return fnmatch("%s", path ? path : name, 0) == 0;
+    }
+    #define REAL(call) ((typeof(&call))dlsym(RTLD_NEXT, #call))
+    %s"""
+BAD_SECTOR = """ssize_t pread(int file, void *bytes, size_t count, off_t offset) {
+    return is_hit(file, 0) ? (errno = EIO, -1) : REAL(pread)(file, bytes, count, offset); }"""
+BAD_INODE = """int stat(const char *path, struct stat *status) {
+    return is_hit(0, path) ? (errno = EIO, -1) : REAL(stat)(path, status); }"""
+SLOW_LISTING = """struct dirent *readdir(DIR *folder) {
+    struct dirent *entry = REAL(readdir)(folder);
+    const int error = errno;
+    if (entry && !strchr(entry->d_name, '.') && is_hit(dirfd(folder), 0)) sleep(6);
+    return errno = error, entry; }"""
+KILL = """int rename(const char *from, const char *to) {
+    if (is_hit(0, from)) raise(SIGKILL);
+    return REAL(rename)(from, to); }"""
+
+
+def ail(root: Path, monkeypatch: pytest.MonkeyPatch, pattern: object, call: str) -> None:
+    preload(root, monkeypatch, SHIM % (pattern, call))
+
+
+@pytest.mark.parametrize("folder", ["out", "longer"])
+@declared(SBX_FOLDER="moved")
+def test_an_unreadable_manifest_keeps_no_later_save_out(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, folder: str) -> None:
+    shot(tmp_path, "out", 10)
+    name = next(tmp_path.glob("archive/checkpoints/*/*.manifest")).name
+    with monkeypatch.context() as patch:
+        ail(tmp_path, patch, f"*/archive/checkpoints/*/{name}", BAD_SECTOR)
+        said = start(COUNTER, tmp_path, folder, 100, 21, "checkpoint_archive=archive",
+                     "checkpoint_fingerprint=shot").stderr
+    assert "not archived" not in said
+    shutil.rmtree(tmp_path / "stores")
+    assert "checkpoint of step 20" in shot(tmp_path, folder, 40)
+    if folder != "out":
+        shutil.rmtree(tmp_path / "stores")
+        assert "checkpoint of step 10" in shot(tmp_path, "out", 10)
+
+
+@pytest.mark.parametrize("record", ["mark", "roster"])
+def test_an_unreadable_record_hides_no_checkpoint(tmp_path: Path, monkeypatch: pytest.MonkeyPatch,
+                                                  record: str) -> None:
+    shot(tmp_path, "out", 10)
+    shutil.rmtree(tmp_path / "stores")
+    ail(tmp_path, monkeypatch, next(tmp_path.glob(f"archive/checkpoints/*/{record}")), BAD_SECTOR)
+    assert archived_step(tmp_path, "archive") == 10
+    sbx("verify", tmp_path / "archive", code=1)
+    assert "checkpoint of step 10" in shot(tmp_path, "out", 20)
+
+
+def test_verify_passes_over_no_folder_that_it_cannot_look_at(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    start(SHOTS, tmp_path, "first", "second")
+    ail(tmp_path, monkeypatch, "*/archives/second*", BAD_INODE)
+    sbx("verify", tmp_path / "archives", code=64)
+
+
+def test_a_long_listing_is_no_dead_disk(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """The mark and the roster take 6 s each, and the test of the archives waits 10 s for a sign."""
+    shot(tmp_path, "out", 10)
+    ail(tmp_path, monkeypatch, "*/archive/checkpoints/i0*", SLOW_LISTING)
+    start('    sbx.assign_archives(comm, "none", "none")', tmp_path)
+
+
+def test_half_a_rescue_goes_once_the_archive_is_back(tmp_path: Path) -> None:
+    start(ON + SHOTS, tmp_path, "0123", "first", machines=4)
+    for place in "first", "archives/first":
+        (tmp_path / place).rename(tmp_path / f"away-{place[0]}")
+    start(ON + SHOTS, tmp_path, "04", "next")
+    shutil.move(tmp_path / "archives/first/earlier", tmp_path / "away-a")
+    for place in "first", "archives/first":
+        (tmp_path / f"away-{place[0]}").rename(tmp_path / place)
+    sbx("verify", tmp_path / "archives", code=1)
+    start(ON + SHOTS, tmp_path, "04", "last")
+    sbx("verify", tmp_path / "archives")
+
+
+def test_a_start_that_is_killed_as_it_signs_the_archive_binds_no_machines(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    with monkeypatch.context() as patch:
+        ail(tmp_path, patch, "*/archives/first/*/roster.*", KILL)
+        start(ON + SHOTS, tmp_path, "012", "first", machines=3, code=137)
+    start(ON + SHOTS, tmp_path, "034", "first", machines=3)

@@ -88,7 +88,9 @@ Labels labels_of(const StoredArray& array, bool has_frame_axis, const std::array
     times = time_axis(array.frames, geometry);
     times.push_back({array.name + "_steps", "", array.frames});
   } else if (const auto place = place_in_state(manifest, array.name)) {
-    add_storage(labels.attributes, Norm::absolute, manifest.summary.items.at(*place).max_error);
+    // The store bounds each of a complex value's two parts.
+    add_storage(labels.attributes, Norm::absolute,
+                manifest.summary.items.at(*place).max_error * std::sqrt(array.is_complex ? 2 : 1));
     times = time_axis(has_frame_axis ? Counts{step, step - 1} : Counts{step}, geometry);
   } else {
     add_storage(labels.attributes, Norm::lossless, 0);

@@ -3,17 +3,13 @@
 #include <algorithm>
 #include <cmath>
 
-#include "codec/field/loops.hpp"
-
 namespace sbx::codec::field {
 namespace {
 
-// Coefficients that share a scale. Half the coder's largest group follows the spectrum more
-// closely.
-constexpr int kGroup = 128;
-
 // Within this many steps of the mean, the transform's round-off is a small part of a step.
 constexpr double kLayerReach = 1 << 18;
+// A coefficient seldom has more round-off than this share of that distance.
+constexpr double kRoundOff = 0x1p-21;
 
 double step_of(const ChannelPlan& plan, int layer) {
   double step = plan.step;
@@ -30,15 +26,34 @@ void analyse_across_planes(const BrickLayout& layout, const Basis& basis, const 
   basis.analyse({from, layout.plane_stride()}, {to, layout.plane_stride()}, layout.plane_width());
 }
 
+// Rounding with a dither leaves no bias, so equal bricks get errors that cancel in a sum. It
+// doubles the variance, unless the decoder takes the dither away again. That leaves 1/12 in every
+// coefficient, also in one that is 0. So it is done for as many groups as give the least in all.
+int count_dense_groups(std::span<const float> variances, int nodes) {
+  int best = 0;
+  float saving = 0;
+  float most_saving = 0;
+  for (int group = 0; group < std::ssize(variances); ++group) {
+    saving += variances[group] - static_cast<float>(std::min(kGroup, nodes - group * kGroup)) / 12;
+    if (saving <= most_saving) continue;
+    most_saving = saving;
+    best = group + 1;
+  }
+  return best;
+}
+
 }  // namespace
 
-void ChannelPlan::write(base::ByteWriter& out) const {
+void ChannelPlan::write(bool is_dithered, base::ByteWriter& out) const {
   out.put<std::uint8_t>(layers);
   if (layers > 0) out.put(step);
   for (int layer = 0; layer < layers; ++layer) out.put_varint(groups[layer]);
+  if (!is_dithered || layers == 0) return;
+  out.put_varint(dense_groups);
+  if (dense_groups > 0) out.put(seed);
 }
 
-ChannelPlan ChannelPlan::read(base::ByteReader& in) {
+ChannelPlan ChannelPlan::read(bool is_dithered, base::ByteReader& in) {
   ChannelPlan plan{.layers = in.get<std::uint8_t>()};
   if (plan.layers > kMostLayers) in.fail("a channel has too many layers");
   if (plan.layers > 0) plan.step = in.get<double>();
@@ -48,6 +63,11 @@ ChannelPlan ChannelPlan::read(base::ByteReader& in) {
       in.fail("a channel has too many groups");
     plan.groups[layer] = static_cast<int>(groups);
   }
+  if (!is_dithered || plan.layers == 0) return plan;
+  const auto dense_groups = in.get_varint();
+  if (dense_groups > static_cast<unsigned>(plan.groups[0])) in.fail("a channel lacks dense groups");
+  plan.dense_groups = static_cast<int>(dense_groups);
+  if (dense_groups > 0) plan.seed = in.get<std::uint32_t>();
   return plan;
 }
 
@@ -60,8 +80,8 @@ int layers_for(double reach, double step) {
 ChannelCoder::ChannelCoder(int buffer_size)
     : space_(buffer_size), spectrum_(buffer_size), levels_(buffer_size + kRansLanes) {}
 
-void ChannelCoder::encode(const Shape& shape, bool graded, double* values, double mean,
-                          ChannelPlan& plan, RansEncoder& out) {
+void ChannelCoder::encode(const Shape& shape, bool graded, bool is_dithered, double* values,
+                          double mean, ChannelPlan& plan, RansEncoder& out) {
   const auto& layout = shape.layout;
   for (int layer = plan.layers - 1; layer >= 0; --layer) {
     const double step = step_of(plan, layer);
@@ -70,9 +90,15 @@ void ChannelCoder::encode(const Shape& shape, bool graded, double* values, doubl
     analyse_across_planes(layout, shape.axes[0]->folded, space_.data(), spectrum_.data());
 
     std::fill_n(&levels_[shape.nodes()], kRansLanes, 0);
-    const int used = quantise(spectrum_.data(), shape.order,
-                              graded ? shape.spacing.data() : nullptr, levels_.data());
+    const Dither dither{plan.seed, is_dithered && layer == 0 ? round_up(shape.nodes(), kGroup) : 0,
+                        static_cast<float>(kRoundOff * std::min(plan.reach / step, kLayerReach))};
+    std::array<float, kLargestBuffer / kGroup> variances{};
+    const int used =
+        quantise(spectrum_.data(), shape.order, graded ? shape.spacing.data() : nullptr, dither,
+                 levels_.data(), variances.data());
     plan.groups[layer] = (used + kGroup - 1) / kGroup;
+    plan.dense_groups =
+        count_dense_groups(std::span(variances).first(plan.groups[layer]), shape.nodes());
     const int count = coded_count(shape, plan.groups[layer]);
     for (int at = 0; at < count; at += kGroup) {
       out.push(std::span(levels_).subspan(at, std::min(kGroup, count - at)));
@@ -94,16 +120,16 @@ void ChannelCoder::decode(const Shape& shape, bool graded, const ChannelPlan& pl
       in.pop(std::span(levels_).subspan(at, std::min(kGroup, count - at)));
     }
     if (values == nullptr) continue;
-    synthesise(shape, graded, count);
+    synthesise(shape, graded, count, {plan.seed, layer == 0 ? plan.dense_groups * kGroup : 0});
     widen(shape.layout, space_.data(), step_of(plan, layer), layer > 0, values);
   }
 }
 
-void ChannelCoder::synthesise(const Shape& shape, bool graded, int count) {
+void ChannelCoder::synthesise(const Shape& shape, bool graded, int count, Dither dither) {
   const auto& layout = shape.layout;
   if (count < shape.nodes()) std::fill_n(spectrum_.data(), layout.buffer_size(), 0.0F);
   dequantise(levels_.data(), std::span(shape.order).first(std::min(count, shape.nodes())),
-             graded ? shape.spacing.data() : nullptr, spectrum_.data());
+             graded ? shape.spacing.data() : nullptr, dither, spectrum_.data());
   transform_across_planes(layout, shape.axes[0]->basis.synthesis, spectrum_.data(), space_.data());
   synthesise_planes(layout, shape.axes[1]->basis, shape.axes[2]->basis, space_.data());
 }

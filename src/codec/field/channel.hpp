@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/bytes.hpp"
+#include "codec/field/loops.hpp"
 #include "codec/field/shape.hpp"
 #include "codec/kernels/rans.hpp"
 
@@ -20,9 +21,14 @@ struct ChannelPlan {
   int layers = 0;                         ///< 0 for a channel of zeros.
   double step = 0;                        ///< Of the finest layer, which is number 0.
   std::array<int, kMostLayers> groups{};  ///< Coefficients beyond these groups are zero.
+  /// In a dithered stream: the first groups of layer 0, from which the decoder takes the dither
+  /// away again, and the seed of that.
+  int dense_groups = 0;
+  std::uint32_t seed = 0;
+  double reach = 0;  ///< Of the values from their mean. It is not stored.
 
-  void write(base::ByteWriter& out) const;
-  static ChannelPlan read(base::ByteReader& in);
+  void write(bool is_dithered, base::ByteWriter& out) const;
+  static ChannelPlan read(bool is_dithered, base::ByteReader& in);
 };
 
 /// The layers that values within `reach` of their mean need; over `kMostLayers` if none will do.
@@ -32,9 +38,10 @@ class ChannelCoder {
  public:
   explicit ChannelCoder(int buffer_size);
 
-  /// Codes `values - mean` with the plan's layers and step, fills in the rest, and spoils `values`.
-  void encode(const Shape& shape, bool graded, double* values, double mean, ChannelPlan& plan,
-              RansEncoder& out);
+  /// Codes `values - mean` with the plan's layers, step, seed and reach, fills in the rest, and
+  /// spoils `values`.
+  void encode(const Shape& shape, bool graded, bool is_dithered, double* values, double mean,
+              ChannelPlan& plan, RansEncoder& out);
 
   /// With null `values`, only steps over the channel.
   void decode(const Shape& shape, bool graded, const ChannelPlan& plan, RansDecoder& in,
@@ -46,7 +53,7 @@ class ChannelCoder {
 
  private:
   /// From the first `count` of `levels_` to `space_`.
-  void synthesise(const Shape& shape, bool graded, int count);
+  void synthesise(const Shape& shape, bool graded, int count, Dither dither = {});
 
   AlignedVector<float> space_;
   AlignedVector<float> spectrum_;

@@ -110,7 +110,7 @@ Goal goal_of(const Field<T>& field, double allowed) {
     case Norm::relative:
       return {.trim = {field.bound, field.preserve_sum}};
     case Norm::absolute:
-      return {std::pow(std::max(field.bound, 0.0) / kDeviationsToBound, 2),
+      return {std::pow(std::max(bound_of_reals(field), 0.0) / kDeviationsToBound, 2),
               std::numeric_limits<double>::infinity()};
     default:
       return goal_of(allowed, field.box);

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::uint8_t kPlainVersion = 1;
 constexpr std::uint8_t kVersionWithPins = 2;
+constexpr std::uint8_t kDitheredVersion = 3;
 constexpr std::int64_t kUsualEdge = 32;
 constexpr std::int64_t kMostWidenedNodes = 24 << 10;  // Beyond this the buffers leave the cache.
 constexpr std::int64_t kSegmentNodes = 1 << 16;
@@ -90,7 +91,9 @@ std::int64_t node_count(const Segment& segment) {
 }
 
 void write_header(const Header& header, base::ByteWriter& out) {
-  out.put(header.has_pins ? kVersionWithPins : kPlainVersion);
+  out.put(header.has_pins      ? kVersionWithPins
+          : header.is_dithered ? kDitheredVersion
+                               : kPlainVersion);
   out.put<std::uint8_t>(header.info.value_bytes);
   out.put<std::uint8_t>(header.info.arrays);
   for (int a = 0; a < 3; ++a) {
@@ -107,14 +110,15 @@ void write_header(const Header& header, base::ByteWriter& out) {
 
 Header read_header(base::ByteReader& in) {
   const auto version = in.get<std::uint8_t>();
-  if (version != kPlainVersion && version != kVersionWithPins) {
+  if (version < kPlainVersion || version > kDitheredVersion) {
     throw Error(Exit::halted,
                 fmt::format("a field stream has format {}, and this release reads up to {}: it is "
                             "damaged, or needs a newer sbx",
-                            version, kVersionWithPins));
+                            version, kDitheredVersion));
   }
   Header header;
   header.has_pins = version == kVersionWithPins;
+  header.is_dithered = version == kDitheredVersion;
   auto& info = header.info;
   info.value_bytes = in.get<std::uint8_t>();
   info.arrays = in.get<std::uint8_t>();

@@ -36,7 +36,8 @@ struct Header {
   std::array<float, 3> axis_weights{1, 1, 1};
   /// Whether the first channel's steps shrink with wavenumber, as a gradient norm wants.
   bool graded = false;
-  bool has_pins = false;  ///< It then has no segments of its own: see pins.hpp.
+  bool is_dithered = false;  ///< Its bricks are rounded at random, with no bias.
+  bool has_pins = false;     ///< It then has no segments of its own: see pins.hpp.
 
   [[nodiscard]] std::int64_t segment_count() const;
   [[nodiscard]] Segment segment(std::int64_t index) const;

@@ -205,25 +205,46 @@ double sum_of_slopes(const BrickLayout& layout, const double* x, int axis) {
   return sum_of(sum);
 }
 
-// Scalar moves beat vector gathers and scatters on most CPUs. A chunk keeps them in the L1 cache.
-constexpr int kChunk = 256;
+HWY_INLINE auto dither_at(std::uint32_t seed, int first) {
+  const hn::RebindToUnsigned<decltype(kI)> u;
+  auto bits = hn::Iota(u, seed + static_cast<std::uint32_t>(first)) * hn::Set(u, 0x9e3779b1);
+  bits = hn::Xor(bits, hn::ShiftRight<15>(bits)) * hn::Set(u, 0x85ebca6b);
+  bits = hn::Xor(bits, hn::ShiftRight<13>(bits)) * hn::Set(u, 0xc2b2ae35);
+  // An odd number of 17 bits is exact in float, and lies evenly around 0.
+  const auto odd = hn::Or(hn::ShiftRight<15>(hn::BitCast(kI, bits)), hn::Set(kI, 1));
+  return hn::ConvertTo(kF, odd) * hn::Set(kF, 0x1p-17F);
+}
 
+// Scalar moves beat vector gathers and scatters on most CPUs. A group keeps them in the L1 cache.
 int quantise(const float* from, std::span<const std::uint16_t> order, const float* spacing,
-             std::int32_t* to) {
+             Dither dither, std::int32_t* to, float* variances) {
   int used = 0;
-  for (int start = 0; start < std::ssize(order); start += kChunk) {
-    const int count = std::min<int>(kChunk, std::ssize(order) - start);
-    alignas(64) float chunk[kChunk];
+  for (int start = 0; start < std::ssize(order); start += kGroup) {
+    const int count = std::min<int>(kGroup, std::ssize(order) - start);
+    alignas(64) float group[kGroup];
 #pragma GCC unroll 8
-    for (int i = 0; i < count; ++i) chunk[i] = from[order[start + i]];
-    std::fill(chunk + count, chunk + round_up(count, kLanes), 0.0F);
+    for (int i = 0; i < count; ++i) group[i] = from[order[start + i]];
+    std::fill(group + count, group + round_up(count, kLanes), 0.0F);
+    const bool is_dithered = start < dither.count;
     auto any = hn::Zero(kI);
+    auto variance = hn::Zero(kI);
     for (int i = 0; i < round_up(count, kLanes); i += kN) {
-      auto value = hn::Load(kF, chunk + i);
+      auto value = hn::Load(kF, group + i);
       if (spacing != nullptr) value /= hn::LoadU(kF, spacing + start + i);
+      if (is_dithered) {
+        // A sum of integers is the same for any width of vector.
+        const auto rest = hn::Abs(value - hn::ConvertTo(kF, hn::NearestInt(value)));
+        variance += hn::NearestInt(rest * (hn::Set(kF, 1) - rest) * hn::Set(kF, 0x1p16F));
+        value += hn::IfThenElseZero(hn::Gt(rest, hn::Set(kF, dither.least_rest)),
+                                    dither_at(dither.seed, start + i));
+      }
       const auto level = hn::NearestInt(value);
       any = hn::Or(any, level);
       hn::StoreU(level, kI, to + start + i);
+    }
+    if (is_dithered) {
+      variances[start / kGroup] =
+          0x1p-16F * static_cast<float>(hn::GetLane(hn::SumOfLanes(kI, variance)));
     }
     if (!hn::AllTrue(kI, hn::Eq(any, hn::Zero(kI)))) used = start + count;
   }
@@ -231,17 +252,18 @@ int quantise(const float* from, std::span<const std::uint16_t> order, const floa
 }
 
 void dequantise(const std::int32_t* from, std::span<const std::uint16_t> order,
-                const float* spacing, float* to) {
-  for (int start = 0; start < std::ssize(order); start += kChunk) {
-    const int count = std::min<int>(kChunk, std::ssize(order) - start);
-    alignas(64) float chunk[kChunk];
+                const float* spacing, Dither dither, float* to) {
+  for (int start = 0; start < std::ssize(order); start += kGroup) {
+    const int count = std::min<int>(kGroup, std::ssize(order) - start);
+    alignas(64) float group[kGroup];
     for (int i = 0; i < count; i += kN) {
       auto value = hn::ConvertTo(kF, hn::LoadU(kI, from + start + i));
+      if (start < dither.count) value -= dither_at(dither.seed, start + i);
       if (spacing != nullptr) value *= hn::LoadU(kF, spacing + start + i);
-      hn::Store(value, kF, chunk + i);
+      hn::Store(value, kF, group + i);
     }
 #pragma GCC unroll 8
-    for (int i = 0; i < count; ++i) to[order[start + i]] = chunk[i];
+    for (int i = 0; i < count; ++i) to[order[start + i]] = group[i];
   }
 }
 
@@ -319,13 +341,13 @@ double sum_of_slopes(const BrickLayout& layout, const double* x, int axis) {
 }
 
 int quantise(const float* from, std::span<const std::uint16_t> order, const float* spacing,
-             std::int32_t* to) {
-  return HWY_DYNAMIC_DISPATCH(quantise)(from, order, spacing, to);
+             Dither dither, std::int32_t* to, float* variances) {
+  return HWY_DYNAMIC_DISPATCH(quantise)(from, order, spacing, dither, to, variances);
 }
 
 void dequantise(const std::int32_t* from, std::span<const std::uint16_t> order,
-                const float* spacing, float* to) {
-  HWY_DYNAMIC_DISPATCH(dequantise)(from, order, spacing, to);
+                const float* spacing, Dither dither, float* to) {
+  HWY_DYNAMIC_DISPATCH(dequantise)(from, order, spacing, dither, to);
 }
 
 }  // namespace sbx::codec::field

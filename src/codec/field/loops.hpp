@@ -54,13 +54,27 @@ double sum_of_squares(const BrickLayout& layout, const float* x);
 /// The sum of the squared differences between neighbours along an axis.
 double sum_of_slopes(const BrickLayout& layout, const double* x, int axis);
 
-/// `to[i] = round(from[order[i]] / spacing[i])`, and zeros up to a whole vector. Null `spacing` is
-/// all 1. Returns a count beyond which all are zero.
-int quantise(const float* from, std::span<const std::uint16_t> order, const float* spacing,
-             std::int32_t* to);
+/// Coefficients that share a scale. Half the entropy coder's largest group follows the spectrum
+/// more closely.
+inline constexpr int kGroup = 128;
 
-/// `to[order[i]] = from[i] * spacing[i]`.
+/// A random number `d[i]` between -1/2 and 1/2 for each of the first `count` coefficients, and 0
+/// for the rest. docs/formats/field.md has the formula.
+struct Dither {
+  std::uint32_t seed = 0;
+  int count = 0;  ///< Whole groups.
+  /// A coefficient this near to a level gets that, so that a second rounding changes nothing.
+  float least_rest = 0;
+};
+
+/// `to[i] = round(from[order[i]] / spacing[i] + d[i])`, and zeros up to a whole vector. Null
+/// `spacing` is all 1. Returns a count beyond which all are zero. Each dithered group gets one of
+/// `variances`: the sum of those of its `to[i]`.
+int quantise(const float* from, std::span<const std::uint16_t> order, const float* spacing,
+             Dither dither, std::int32_t* to, float* variances);
+
+/// `to[order[i]] = (from[i] - d[i]) * spacing[i]`.
 void dequantise(const std::int32_t* from, std::span<const std::uint16_t> order,
-                const float* spacing, float* to);
+                const float* spacing, Dither dither, float* to);
 
 }  // namespace sbx::codec::field

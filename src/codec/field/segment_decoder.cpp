@@ -38,7 +38,8 @@ SegmentDecoder::SegmentDecoder(const Header& header, Workspace& work, base::Byte
 
 void SegmentDecoder::read_channels(const Shape& shape, bool wanted) {
   for (int c = 0; c < header_->info.arrays; ++c) {
-    work_->coder.decode(shape, is_graded(*header_, c), ChannelPlan::read(plans_), coefficients_,
+    work_->coder.decode(shape, is_graded(*header_, c),
+                        ChannelPlan::read(header_->is_dithered, plans_), coefficients_,
                         wanted ? work_->decoded[c].data() : nullptr);
   }
 }

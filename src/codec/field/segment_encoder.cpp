@@ -1,8 +1,11 @@
 #include "codec/field/segment_encoder.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
+
+#include "base/checksum.hpp"
 
 namespace sbx::codec::field {
 namespace {
@@ -17,6 +20,15 @@ double tiniest(int value_bytes) {
   return 2 * (value_bytes == sizeof(float) ? std::numeric_limits<float>::min() : 1e-150);
 }
 
+// No two bricks or arrays may share their dither. The step tells one save from the next.
+std::uint32_t seed_of(const Source& source, const Box& brick, int channel, double step) {
+  const Index3& piece = source.header.info.box.origin;
+  const std::array<std::int64_t, 5> words{piece[0] + brick.origin[0], piece[1] + brick.origin[1],
+                                          piece[2] + brick.origin[2], channel,
+                                          std::bit_cast<std::int64_t>(step)};
+  return static_cast<std::uint32_t>(base::checksum(std::as_bytes(std::span(words)), source.seed));
+}
+
 }  // namespace
 
 std::optional<EncodedField> SegmentEncoder::encode(const Segment& segment, double noise) {
@@ -29,7 +41,8 @@ std::optional<EncodedField> SegmentEncoder::encode(const Segment& segment, doubl
   std::vector<std::byte> plans;
   base::ByteWriter plan_writer(plans);
   for (const auto& brick : coded) {
-    for (int c = 0; c < channels; ++c) brick[c].plan.write(plan_writer);
+    for (int c = 0; c < channels; ++c)
+      brick[c].plan.write(source_->header.is_dithered, plan_writer);
   }
   EncodedField result;
   base::ByteWriter out(result.bytes);
@@ -67,14 +80,18 @@ bool SegmentEncoder::encode_brick(const Box& brick, double noise, CodedBrick& co
     const double mean = sums.sum / shape.nodes();
     plan.step = step_for(shape, c, sums.weight / shape.nodes(), noise);
     // Such values are all pinned.
-    if (sums.weight == 0 && source_->has_pins)
-      plan.step = std::max(sums.highest - sums.lowest, 1e-20) * shape.nodes();
-    plan.layers = layers_for((sums.highest - sums.lowest) / 2, plan.step);
+    const bool is_pinned = sums.weight == 0 && source_->has_pins;
+    if (is_pinned) plan.step = std::max(sums.highest - sums.lowest, 1e-20) * shape.nodes();
+    plan.reach = (sums.highest - sums.lowest) / 2;
+    plan.layers = layers_for(plan.reach, plan.step);
     if (!std::isfinite(mean) || plan.layers > kMostLayers ||
         !is_usable(plan.step, source_->header.info.value_bytes)) {
       return false;
     }
-    work_.coder.encode(shape, is_graded(source_->header, c), reader_.values(c), mean, plan, out);
+    plan.seed = seed_of(*source_, brick, c, plan.step);
+    work_.coder.encode(shape, is_graded(source_->header, c),
+                       source_->header.is_dithered && !is_pinned, reader_.values(c), mean, plan,
+                       out);
   }
   return true;
 }

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "base/checksum.hpp"
 #include "codec/field/loops.hpp"
 #include "sbx/error.hpp"
 
@@ -74,6 +75,8 @@ Source source_of(const WavePair<T>& pair) {
   source.weights = input_of<T>(pair.c2_dt2, pair.box, pair.name);
   source.weighting = Weights::inverse;
   source.header = plan_header({sizeof(T), 2, pair.box});
+  source.header.is_dithered = true;
+  source.seed = base::checksum(std::as_bytes(std::span(pair.name)));
   const double half_cell = pair.spacing_m[0] * pair.spacing_m[1] * pair.spacing_m[2] / 2;
   const double stiffness = half_cell * grade(source.header, pair.grid, pair.spacing_m);
   source.norms = {{{0, stiffness}, {half_cell, -stiffness / 4}}};
@@ -85,6 +88,9 @@ Source source_of(const Field<T>& field) {
   Source source;
   source.arrays[0] = input_of<T>(field.values, field.box, field.name);
   source.header = plan_header({sizeof(T), 1, field.box});
+  source.header.is_dithered =
+      field.norm == Norm::l2 || field.norm == Norm::gradient || field.norm == Norm::energy;
+  source.seed = base::checksum(std::as_bytes(std::span(field.name)));
   if (field.norm == Norm::gradient) {
     source.norms[0].stiffness = grade(source.header, field.grid, {1, 1, 1});
   } else if (field.norm == Norm::energy && field.weights.size() == 1) {
@@ -97,7 +103,7 @@ Source source_of(const Field<T>& field) {
     source.weighting = Weights::given;
     source.keeps_weighted_sum = !field.preserve_sum;
   }
-  if (field.norm == Norm::absolute) source.max_error = field.bound;
+  if (field.norm == Norm::absolute) source.max_error = bound_of_reals(field);
   return source;
 }
 
@@ -113,7 +119,9 @@ void crop(Source& source, const Box& part) {
   FieldInfo info = source.header.info;
   for (int a = 0; a < 3; ++a) info.box.origin[a] += part.origin[a];
   info.box.extent = part.extent;
+  const bool is_dithered = source.header.is_dithered;
   source.header = plan_header(info);
+  source.header.is_dithered = is_dithered;
 }
 
 Buffers make_buffers(const Header& header) {

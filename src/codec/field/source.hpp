@@ -3,6 +3,7 @@
 
 #include <array>
 #include <limits>
+#include <numbers>
 #include <variant>
 
 #include "codec/field/header.hpp"
@@ -32,10 +33,17 @@ struct Source {
   bool keeps_weighted_sum = false;
   /// A cap on each value's absolute error, for a single array.
   double max_error = std::numeric_limits<double>::infinity();
-  bool has_pins = false;  ///< Values with a weight of 0 are then stored apart.
+  std::uint64_t seed = 0;  ///< Of the dither, from the name.
+  bool has_pins = false;   ///< Values with a weight of 0 are then stored apart.
 
   [[nodiscard]] int channels() const { return header.info.arrays; }
 };
+
+/// The bound of `Norm::absolute` for each real. A complex value has the errors of two.
+template <class T>
+double bound_of_reals(const Field<T>& field) {
+  return field.is_complex ? field.bound / std::numbers::sqrt2 : field.bound;
+}
 
 /// Both throw `Exit::bad_input` if an array does not fit its box.
 template <class T>

@@ -313,6 +313,9 @@ struct Findings {
   /// For each array, its `checkpoint::MeasuredArray::cost`, or -1 if its weights
   /// round it. It is empty if none has been measured.
   std::vector<double> rounding_costs{};
+  /// The factor in all those prices for the energy that an error gains. It is 0 in findings from a
+  /// store, whose `ErrorHistory` has it.
+  double rise = 0;
 
   /// What takes a look at every step to find.
   static auto of_all_steps(auto& s) {
@@ -322,7 +325,8 @@ struct Findings {
   /// What takes noise to find.
   static auto of_noise(auto& s) {
     return std::tie(s.layout, s.round_off_law, s.conserves, s.costs, s.orders, s.price_reading,
-                    s.bands, s.spread, s.growth, s.losses.wall_rate, s.item_unit, s.rounding_costs);
+                    s.bands, s.spread, s.growth, s.losses.wall_rate, s.item_unit, s.rounding_costs,
+                    s.rise);
   }
   static auto fields(auto& s) {
     return std::tie(s.first_lossy_step, s.period, s.odd_steps, s.loudest_step, s.quiet_steps,

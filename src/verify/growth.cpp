@@ -142,6 +142,7 @@ std::optional<double> NoiseChecks::charge_rise(bool stores, Recorder* recorder) 
   if (checkpoint && !findings_->costs.empty()) rise = 2 * rise - 1;
   scale_costs(rise);
   findings_->item_unit *= rise;
+  findings_->rise = rise;
   if (!findings_->why_exact.empty()) return {};
   return covers_round_off ? rise : 0;
 }
@@ -196,20 +197,22 @@ double NoiseChecks::noise_rise(const Course& course) const {
 
 // A mode with no energy drives the others like a constant force, so the error's energy goes as the
 // square of the time or a higher power. Double can bear a great deal of that.
-double NoiseChecks::round_off_rise() {
+double NoiseChecks::round_off_rise(const LoudPlaces* loud) {
   constexpr double kPastBearing = 1e30;
-  const Course course = follow([this] { load_round_off(1); }, kPastBearing, nullptr);
+  const Course course = follow([&] { load_round_off(1, 1, loud, 0); }, kPastBearing, nullptr);
   const double lengths = static_cast<double>(trial_->subject().last_step) / kMostStepsToFollow;
   const double power = std::fmax(std::log2(course.growth), 2);
   return std::fmin(course.highest + course.steady_rise * std::pow(lengths, power), kPastBearing);
 }
 
-// It is what rounding would add to a state that noise has made. As in real arithmetic, a zero gets
-// none and equal values get the same, so the stresses in a water layer stay a pressure.
-void NoiseChecks::load_round_off(double share) {
+// It is what rounding would add to a state that fills the grid, wherever noise enters. As in real
+// arithmetic, a zero gets none and equal values get the same, so the stresses in a water layer stay
+// a pressure.
+void NoiseChecks::load_round_off(double share, std::uint64_t seed, const LoudPlaces* loud,
+                                 double even) {
   MeasuredRounding rounding(*trial_, *identity_, *findings_);
-  const bool has_only_saves = findings_->costs.empty() && !rounding.empty();
-  has_only_saves ? rounding.load_reachable_state() : load_priced_errors(false);
+  findings_->costs.empty() && rounding.empty() ? load_priced_errors(false, seed)
+                                               : rounding.load_reachable_state(seed);
   let_errors_show();
   trial_->state().for_each([]<class T>(std::span<T> values, std::size_t /*array*/) {
     for (T& value : values) {
@@ -218,6 +221,7 @@ void NoiseChecks::load_round_off(double share) {
           static_cast<T>(static_cast<std::int64_t>(mantissa * 0x9e3779b97f4a7c15)) * T{0x1p-63};
     }
   });
+  if (loud != nullptr) loud->shape(trial_->state(), even);
   const double energy = trial_->rough_energy(findings_->amplitude);
   trial_->state().scale(energy > 0 ? std::sqrt(share * probe_energy() / energy) : 0);
 }

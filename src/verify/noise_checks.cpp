@@ -312,15 +312,48 @@ void NoiseChecks::kick(Allotment::Shaped shaped) {
   allotment.inject(0);
 }
 
-void NoiseChecks::load_priced_errors(bool restored, std::uint64_t seed) {
+// The noise of halos and edge modes has passed through each node's own coefficients. That of whole
+// arrays need not have, so it goes to every block. Half of the energy is at the seams, since a halo
+// has few nodes, and each has so much more. The sum is as faint as a kick, whose price allows for a
+// rise.
+void NoiseChecks::kick_everywhere(std::span<const Seam> seams, std::uint64_t seed) {
+  constexpr double kShareAtSeams = 0.5;
+  constexpr double kShareInBlocks = 0.25;
+  const double amplitude = findings_->amplitude;
+  const auto size_for = [&](double share) {
+    const double energy = trial_->rough_energy(amplitude);
+    return energy > 0 ? std::sqrt(share * probe_energy() / energy) : 0;
+  };
+  const auto add_noise_of_blocks = [&](double size) {
+    Allotment allotment(trial_->exchanger(), findings_->costs);
+    allotment.inject(size * amplitude * std::sqrt(probe_energy()));
+    trial_->exchanger().spread_test_noise();
+    trial_->rough_step(identity_->typical_step, kCoarseShare);
+    trial_->exchanger().spread_test_noise(false);
+    allotment.inject(0);
+  };
+  trial_->load_rest();
+  add_noise_of_blocks(1);
+  const double size_in_blocks = size_for(kShareInBlocks);
+
+  MeasuredRounding(*trial_, *identity_, *findings_).load_reachable_state(~seed);
+  gather_at_seams(trial_->state(), seams, kShareAtSeams / (1 - kShareInBlocks));
+  trial_->state().scale(size_for(1 - kShareInBlocks));
+  add_noise_of_blocks(size_in_blocks);
+  let_errors_show();
+  trial_->state().scale(size_for(findings_->price_reading > 0 ? findings_->price_reading : 1));
+}
+
+void NoiseChecks::load_priced_errors(bool restored, std::uint64_t seed,
+                                     std::optional<std::span<const Seam>> seams) {
   const double price = findings_->item_unit;
   const double unit = price * findings_->report_unit;
   const auto checkpoint = restored && unit > 0 ? checkpoint_error(seed) : std::nullopt;
   if (unit > 0) trial_->subject().checkpointer->set_unit(unit);
   // Like the exchanges' noise, it is as much fainter as its price allows for a rise.
   const double share = checkpoint ? std::sqrt(std::min(findings_->item_unit / price, 1.0)) : 0;
-  if (!findings_->costs.empty()) {
-    kick();
+  if (!findings_->costs.empty() || (seams && checkpoint)) {
+    seams ? kick_everywhere(*seams, seed) : kick();
     if (!checkpoint) return;
     checkpoint->add_to_state(share);
     trial_->state().scale(std::sqrt(0.5));

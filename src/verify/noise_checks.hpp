@@ -10,7 +10,9 @@
 
 #include "record/allotment.hpp"
 #include "record/findings.hpp"
+#include "verify/loud_places.hpp"
 #include "verify/precedents.hpp"
+#include "verify/seams.hpp"
 #include "verify/traces/recorder.hpp"
 #include "verify/trial.hpp"
 
@@ -50,7 +52,12 @@ class NoiseChecks {
   /// that step's noise cost under the old ones, over what they said.
   double cover_step(std::int64_t n);
   /// Leaves an error like a step's round-off in the state, with this share of the probe's energy.
-  void load_round_off(double share);
+  /// It is even, or else as loud in the `loud` places as they say, on top of this `even` part.
+  void load_round_off(double share, std::uint64_t seed = 1, const LoudPlaces* loud = nullptr,
+                      double even = 1);
+  /// The highest that the energy of such an error will be in the run, over its first. With `loud`
+  /// places, of the part in those alone.
+  double round_off_rise(const LoudPlaces* loud = nullptr);
   /// Whether one step's noise still does what it did when the findings were made.
   bool prices_hold();
   /// Fits the costs of the same solver to other blocks. If it returns false, they are spoilt.
@@ -61,8 +68,10 @@ class NoiseChecks {
   /// rough steps may have misled them.
   bool prove_prices();
   /// Leaves a step's noise in the state, and a checkpoint's error too if `restored`. By the costs,
-  /// they have the probe's energy together. Each `seed` names another checkpoint.
-  void load_priced_errors(bool restored, std::uint64_t seed = 1);
+  /// they have the probe's energy together. Each `seed` names another checkpoint. With the `seams`
+  /// of a run that has moved, the noise is that of any boxes.
+  void load_priced_errors(bool restored, std::uint64_t seed = 1,
+                          std::optional<std::span<const Seam>> seams = {});
 
  private:
   /// The course of an error, against its energy at the start.
@@ -109,6 +118,7 @@ class NoiseChecks {
   [[nodiscard]] double most_reading() const;
   bool energy_counts_the_error();
   void kick(Allotment::Shaped shaped = Allotment::Shaped::no);
+  void kick_everywhere(std::span<const Seam> seams, std::uint64_t seed);
   void let_errors_show();
   double read_kick();
   double read_prices();
@@ -126,9 +136,8 @@ class NoiseChecks {
   [[nodiscard]] bool fills_the_state() const;
   /// Ends early if the energy passes `most`.
   Course follow(const std::function<void()>& load, double most, Recorder* recorder);
-  /// These two give the highest that the energy will be in the run.
+  /// The highest that the energy will be in the run.
   [[nodiscard]] double noise_rise(const Course& course) const;
-  double round_off_rise();
   [[nodiscard]] ErrorProbe error_probe();
   [[nodiscard]] double probe_energy() const;
 

@@ -63,8 +63,8 @@ struct Precedent {
   TwinResult kick{};  ///< The same of the kick that follows a faded run. Its mean is its hump.
 
   static auto fields(auto& s) {
-    return std::tie(s.key, s.findings, s.bears_rough_steps, s.gauges, s.receiver_bits, s.followed,
-                    s.trace_noise, s.twin, s.kick);
+    return std::tie(s.key, s.findings, s.findings.rise, s.bears_rough_steps, s.gauges,
+                    s.receiver_bits, s.followed, s.trace_noise, s.twin, s.kick);
   }
 };
 

@@ -171,4 +171,29 @@ Gains measure_gains(Trial& trial, const Identity& identity, const Findings& find
   return gains;
 }
 
+bool may_hear_loud_places(Trial& trial, const Identity& identity, const Findings& findings,
+                          const LoudPlaces& loud, double round_off, std::int64_t steps,
+                          std::span<const double> squares, const Units& units) {
+  constexpr std::uint64_t kDraws = 4;
+  // For those draws' luck, and to leave the limits to the other errors.
+  constexpr double kMargin = 32;
+  if (loud.empty()) return false;
+  const LoudPlaces around = loud.with_surroundings();
+  const double unit = kMargin * static_cast<double>(steps) * round_off / kDraws /
+                      std::reduce(findings.shares.begin(), findings.shares.end());
+  Numbers own(trial.subject().solver->traces.receivers.size());
+  for (std::uint64_t draw = 1; draw <= kDraws; ++draw) {
+    trial.load_rest();
+    trial.add_probe(identity.sizes, 1, draw);
+    around.shape(trial.state(), 0);
+    std::ranges::transform(own, trial.sample(), own.begin(),
+                           [=](double sum, double now) { return sum + unit * now * now; });
+  }
+  const Subject& subject = trial.subject();
+  const Numbers errors = of_all(subject, own);
+  return !subject.comm->all(bearable_share(squares, errors,
+                                           std::reduce(errors.begin(), errors.end()),
+                                           subject.tolerance, units) >= 1);
+}
+
 }  // namespace sbx::run

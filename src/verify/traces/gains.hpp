@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "verify/loud_places.hpp"
 #include "verify/traces/noise.hpp"
 #include "verify/trial.hpp"
 
@@ -19,5 +20,11 @@ struct Gains {
 /// things, and some trace may be faint. `Findings::amplitude` must drown the sources. Collective.
 Gains measure_gains(Trial& trial, const Identity& identity, const Findings& findings,
                     std::span<const double> squares);
+
+/// Whether a trace could pass its limit if all that the `loud` places make of this `round_off`
+/// stayed around them for the run's `steps`. It takes no step. Collective.
+bool may_hear_loud_places(Trial& trial, const Identity& identity, const Findings& findings,
+                          const LoudPlaces& loud, double round_off, std::int64_t steps,
+                          std::span<const double> squares, const Units& units);
 
 }  // namespace sbx::run

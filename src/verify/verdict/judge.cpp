@@ -74,7 +74,11 @@ Verdict Judge::verdict(std::int64_t step) const {
 }
 
 void Judge::settle(std::int64_t step, Tier tier) {
-  stored_ = {.step = step, .tier = tier, .surges = std::move(stored_.surges)};
+  stored_ = {.step = step,
+             .tier = tier,
+             .surges = std::move(stored_.surges),
+             .round_off = std::move(stored_.round_off),
+             .history = std::move(stored_.history)};
   held_.drop();
 }
 
@@ -82,6 +86,9 @@ bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
                   const std::function<void()>& save) {
   if (stored_.step != step || stored_.tier != Tier::pending) settle(step, Tier::pending);
   run.surges = stored_.surges;
+  // The map is only a bound, and the tests have a wide margin on round-off.
+  const LoudPlaces loud(stored_.round_off, *state_, 1);
+  run.loud_places = &loud;
   while (true) {
     const base::Stopwatch watch;
     Outcome outcome = Outcome::paused;

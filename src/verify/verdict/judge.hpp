@@ -27,6 +27,10 @@ class Judge {
   /// Returns whether the store was written by a run that owes its lossy steps a verdict.
   bool after_restore();
 
+  /// Every checkpoint has these two. Not collective.
+  [[nodiscard]] RoundOffMap& round_off_map() { return stored_.round_off; }
+  [[nodiscard]] ErrorHistory& history() { return stored_.history; }
+
   /// Call it after each step. Not collective.
   void note_peak(std::int64_t steps_done, double peak_energy);
 

@@ -7,7 +7,7 @@ namespace {
 
 using Serial = base::Serial<base::Integers::fixed>;
 
-constexpr std::uint8_t kFormatVersion = 3;
+constexpr std::uint8_t kFormatVersion = 4;
 
 }  // namespace
 
@@ -21,6 +21,8 @@ std::vector<std::byte> StoredVerdict::write() const {
   out.put(progress.first);
   out.put(progress.lowest_mean);
   Serial::write(out, progress.draws);
+  Serial::write(out, round_off);
+  Serial::write(out, history);
   return bytes;
 }
 
@@ -37,7 +39,10 @@ StoredVerdict StoredVerdict::read(std::span<const std::byte> bytes) {
     progress.lowest_mean = in.get<double>();
     Serial::read(in, progress.draws);
   }
+  if (version > 3) Serial::read(in, stored.round_off);
+  version > 3 ? Serial::read(in, stored.history) : stored.history.forget_places();
   in.expect_end();
+  if (!stored.history.is_well_formed()) in.fail("no such history");
   if (stored.tier > Verdict::Tier::twin || progress.trying > Verdict::Tier::twin ||
       progress.trying < Verdict::Tier::faded || progress.age < 0 || progress.draws.count < 0) {
     in.fail("no such tier");

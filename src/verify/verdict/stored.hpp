@@ -10,6 +10,8 @@
 #include <vector>
 
 #include "sbx/verdict.hpp"
+#include "verify/loud_places.hpp"
+#include "verify/verdict/history.hpp"
 
 namespace sbx::run {
 
@@ -78,6 +80,9 @@ struct StoredVerdict {
   std::uint64_t layout = 0;
   std::vector<std::byte> test_state{};
   std::vector<Surge> surges{};  ///< Of this pass.
+  /// These two are stored last.
+  RoundOffMap round_off{};
+  ErrorHistory history{};
 
   [[nodiscard]] std::vector<std::byte> write() const;
   /// Throws `Exit::halted` if the bytes are malformed.

@@ -8,6 +8,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/square.hpp"
 #include "budget/ledger.hpp"
 #include "record/allotment.hpp"
 #include "verify/noise_checks.hpp"
@@ -99,13 +100,31 @@ void note_sample(TierProgress& twin, std::int64_t reading, std::int64_t readings
   }
 }
 
+/// The least product of the coupling and the run's steps with which a chain of modes raises the
+/// last one's error by this `factor`. For m modes that is (g T)^(2m - 2) / ((2m - 1) (m - 1)!^2).
+/// Longer chains than five gain as fast as `kLeastFolds` takes for granted.
+double least_drive(double factor) { return std::pow(9 * 24 * 24 * factor, 1.0 / 8); }
+
+double variance_of(std::span<const double> samples) {
+  const auto count = static_cast<double>(samples.size());
+  const double mean = std::reduce(samples.begin(), samples.end()) / count;
+  double squares = 0;
+  for (const double sample : samples) squares += base::square(sample - mean);
+  return squares / (count - 1);
+}
+
+/// Whether its twin and its kick have the errors that a precedent stands for.
+bool is_like_later_runs(const LossyRun& run) {
+  return run.precedent != nullptr && !run.seams && run.undercharge == 1;
+}
+
 class Tiers {
  public:
   Tiers(Trial& trial, const LossyRun& run, TierProgress& progress, std::function<bool()> pause)
       : trial_(&trial),
         run_(run),
         progress_(&progress),
-        precedent_(run.precedent != nullptr ? run.precedent : &unshared_),
+        precedent_(is_like_later_runs(run) ? run.precedent : &unshared_),
         pause_(std::move(pause)),
         limit_(run.limit * share_before_surges(run)),
         amplitude_(run.findings->amplitude),
@@ -143,6 +162,8 @@ class Tiers {
   }
   /// Whether an earlier run's twin or kick serves this one.
   [[nodiscard]] bool held_before(TwinResult Precedent::*test) const;
+  /// Whether this run's round-off stays calm in its loud places, which that twin did not have.
+  bool are_loud_places_calm();
   /// Whether the energy of an error changes only by the reported losses.
   bool errors_balance();
   /// Whether the twin has no rise that matters in its last three eighths.
@@ -177,6 +198,9 @@ class Tiers {
   bool balances_within(std::int64_t most_steps, double most, bool is_real);
   /// Whether no energy rises as the square of the age in the draws that `load` gives.
   bool feeds_no_mode(const std::function<void(std::int64_t)>& load);
+  /// Whether the real state has no mode of this `energy` that others drive hard enough to have
+  /// raised it from the noise. It comes after `errors_balance`.
+  bool has_no_driven_mode(std::int64_t most_steps, double energy);
 
   Trial* trial_;
   LossyRun run_;
@@ -191,6 +215,9 @@ class Tiers {
   std::int64_t gap_;            ///< The steps between two readings of a coda or a twin.
   std::int64_t eighth_;         ///< Of the run's steps, in such readings.
   bool is_unbalanced_ = false;  ///< `errors_balance` has said so.
+  /// Loads a draw of the errors that have balanced, with about this energy.
+  std::function<void(std::int64_t)> load_draw_;
+  double draw_energy_ = 0;
 };
 
 void Tiers::step() {
@@ -222,10 +249,12 @@ void Tiers::load_errors(double round_off_share, std::int64_t draw) {
   Findings findings = priced();
   NoiseChecks checks(*trial_, *run_.identity, findings);
   // Round-off reaches modes that no priced error does, and may grow there.
+  const auto seed = 1 + static_cast<std::uint64_t>(draw);
   trial_->outlast_disk([&] {
-    checks.load_round_off(round_off_share);
+    checks.load_round_off(round_off_share, seed, run_.loud_places);
     const StateCopy round_off = trial_->copy_state();
-    checks.load_priced_errors(run_.restored_lossily, 1 + static_cast<std::uint64_t>(draw));
+    checks.load_priced_errors(run_.restored_lossily, seed, run_.seams);
+    if (run_.undercharge > 1) trial_->state().scale(std::sqrt(run_.undercharge));
     round_off.add_to_state(1);
   });
 }
@@ -235,6 +264,16 @@ bool Tiers::held_before(TwinResult Precedent::*test) const {
   return twin.holds && round_off_share() <= twin.round_off_share &&
          (twin.restored_lossily || !run_.restored_lossily) &&
          twin.highest_mean <= most_for_twin() && exposure() <= twin.most_exposure;
+}
+
+bool Tiers::are_loud_places_calm() {
+  // What grows faster than this does so from the even round-off of that twin too.
+  const double steepest = std::pow(static_cast<double>(run_.steps), 4);
+  if (run_.loud_places->empty() || 1 + steepest * round_off_share() <= most_for_twin()) return true;
+  Findings findings = priced();
+  const double rise =
+      NoiseChecks(*trial_, *run_.identity, findings).round_off_rise(run_.loud_places);
+  return trial_->subject().comm->all(1 + (rise - 1) * round_off_share() <= most_for_twin());
 }
 
 Outcome Tiers::faded() {
@@ -371,23 +410,71 @@ bool Tiers::feeds_no_mode(const std::function<void(std::int64_t)>& load) {
 bool Tiers::errors_balance() {
   if (run_.has_unbalanced_steps || is_unbalanced_) return false;
   const auto steps = static_cast<double>(run_.steps);
-  const auto load_probe = [this](std::int64_t draw) {
+  const auto draws_balance = [&](std::int64_t most_steps) {
+    return balances_within(most_steps, kProbeDrift * draw_energy_ / steps, false) &&
+           feeds_no_mode(load_draw_);
+  };
+  draw_energy_ = probe_energy_;
+  load_draw_ = [this](std::int64_t draw) {
     trial_->load_rest();
     trial_->add_probe(run_.identity->sizes, amplitude_, 1 + static_cast<std::uint64_t>(draw));
   };
   const auto probes_balance = [&](std::int64_t most_steps) {
-    load_probe(0);
-    return balances_within(most_steps, kProbeDrift * probe_energy_ / steps, false) &&
-           feeds_no_mode(load_probe);
+    load_draw_(0);
+    return draws_balance(most_steps);
   };
   if (holds_by_a_route(probes_balance)) return true;
   // A probe breaks constraints that the run's own errors keep, as in a water layer.
-  load_errors(round_off_share());
-  is_unbalanced_ =
-      !balances_within(run_.steps / 4, kProbeDrift * trial_->rough_energy(amplitude_) / steps,
-                       false) ||
-      !feeds_no_mode([this](std::int64_t draw) { load_errors(round_off_share(), draw); });
+  load_draw_ = [this](std::int64_t draw) { load_errors(round_off_share(), draw); };
+  load_draw_(0);
+  draw_energy_ = trial_->rough_energy(amplitude_);
+  is_unbalanced_ = !draws_balance(run_.steps / 4);
   return !is_unbalanced_;
+}
+
+// In a chain of modes, the last one x gains 2 g x y in a step from the one before, whose y may be
+// small by chance. A draw that is added to the real state brings a y of its own. So the draws'
+// gains scatter by 2 g x times a mode's share of a draw, or more, whatever bias they have in
+// common. Round-off only adds to that scatter, so a small one rules the mode out.
+bool Tiers::has_no_driven_mode(std::int64_t most_steps, double energy) {
+  constexpr std::int64_t kMostSamples = 12;
+  // So many samples bring the odds down if their variance is this share of the mode's.
+  constexpr double kMostVariance = 0.135;
+  double modes = 0;
+  for (std::size_t array = 0; array < trial_->state().size(); ++array) {
+    if (run_.findings->shares[array] > 0)
+      modes += static_cast<double>(volume(trial_->state()[array].grid));
+  }
+  const double drive = least_drive(modes / std::max(exposure(), 1e-12));
+  const double a_step =
+      2 * drive / static_cast<double>(run_.steps) * std::sqrt(energy * draw_energy_ / modes);
+  const auto swing = static_cast<double>(std::min(kStepsOfASwing, most_steps));
+
+  std::int64_t steps_left = std::max(most_steps, kMostSamples * period_);
+  for (std::int64_t length = period_;;) {
+    const auto steps = static_cast<double>(length);
+    const double least_scatter = a_step * steps * std::min(steps / swing, 1.0);
+    std::vector<double> gains;
+    double share = 0;
+    while (std::ssize(gains) < kMostSamples && share <= kMostVariance) {
+      if ((steps_left -= length) < 0) return false;
+      load_draw_(std::ssize(gains));
+      trial_->real_state().add_to_state(progress_->scale);
+      const double first = first_energy();
+      const Energy last = exact_steps(length);
+      gains.push_back((last.energy - *last.net_input - first) / least_scatter);
+      if (gains.size() == 1) continue;
+      // Two energies in float may round the scatter away.
+      share = variance_of(gains) + base::square(unseen_change(first) / least_scatter) / 6;
+      if (!std::isfinite(share)) return false;
+      // Chernoff's bound on a chi-squared variable.
+      const auto freedom = static_cast<double>(gains.size() - 1);
+      if (share < 1 && std::pow(share * std::exp(1 - share), freedom / 2) <= kOddsOfHiding)
+        return true;
+    }
+    // The share falls by the cube of the length at best.
+    length *= std::lround(std::clamp(std::cbrt(share / kMostVariance), 2.0, 16.0));
+  }
 }
 
 // A last state that has faded bounds an error that only rises, but not one that rose and fell
@@ -434,7 +521,8 @@ Outcome Tiers::balanced() {
   const double gain = limit_ * std::max(1.0, kLeastFolds * run_.room);
   const auto real_state_balances = [&](std::int64_t most_steps) {
     load_loud_real_state();
-    return balances_within(most_steps, gain / real_units() / steps, true);
+    return balances_within(most_steps, gain / real_units() / steps, true) &&
+           has_no_driven_mode(most_steps, gain / kLeastFolds / real_units());
   };
   return holds_by_a_route(real_state_balances) ? Outcome::holds : Outcome::fails;
 }
@@ -577,10 +665,11 @@ bool Tiers::has_risen() const {
 // One mode that feeds another grows only by a power of the age, so no extra steps make up for a
 // small share of the kick. It may show as a steady rise, or hide behind the other modes' decay.
 Outcome Tiers::twins() {
-  if (held_before(&Precedent::twin)) return Outcome::holds;
   TierProgress& progress = *progress_;
-  if (progress.age == 0 && progress.draws.count == 0)
+  if (progress.age == 0 && progress.draws.count == 0) {
+    if (held_before(&Precedent::twin) && are_loud_places_calm()) return Outcome::holds;
     progress.draws.restored_lossily = run_.restored_lossily;
+  }
   run_.restored_lossily = progress.draws.restored_lossily;
   while (true) {
     if (const Outcome outcome = twin(); outcome != Outcome::holds) return outcome;

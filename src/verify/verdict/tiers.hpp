@@ -5,10 +5,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 
 #include "record/findings.hpp"
+#include "verify/loud_places.hpp"
 #include "verify/precedents.hpp"
+#include "verify/seams.hpp"
 #include "verify/trial.hpp"
 #include "verify/verdict/stored.hpp"
 
@@ -21,13 +24,17 @@ struct LossyRun {
   std::span<const UseCost> costs{};  ///< Empty if this start's exchanges are exact.
   std::int64_t steps = 0;
   std::span<const Surge> surges{};
-  double peak = 0;        ///< In the units of the surges.
-  double limit = 0;       ///< The most energy that its error may have.
-  double room = 0;        ///< The share of that which the booked error leaves.
-  double energy = 0;      ///< Some steps old.
-  double round_off = 0;   ///< The error energy that all steps' rounding adds, if it does not grow.
-  double step_noise = 0;  ///< The error energy that a step's exchanges may add.
+  double peak = 0;       ///< In the units of the surges.
+  double limit = 0;      ///< The most energy that its error may have.
+  double room = 0;       ///< The share of that which the booked error leaves.
+  double energy = 0;     ///< Some steps old.
+  double round_off = 0;  ///< The error energy that all steps' rounding adds, if it does not grow.
+  const LoudPlaces* loud_places = nullptr;  ///< Of that round-off.
+  double step_noise = 0;                    ///< The error energy that a step's exchanges may add.
   bool restored_lossily = false;
+  /// If some of its noise entered where this start's does not, the seams of all its boxes.
+  std::optional<std::span<const Seam>> seams{};
+  double undercharge = 1;             ///< See `ErrorHistory::undercharge`.
   bool has_unbalanced_steps = false;  ///< So a balance of other steps shows nothing.
   Precedent* precedent = nullptr;
   std::int64_t steps_of_audit = 0;  ///< The launcher counts the verdict's on from those.

@@ -25,7 +25,8 @@ run::ErrorHistory Run::Impl::whole_history(const run::Totals& totals) {
 
 void Run::Impl::map_round_off(double round_off) {
   const auto& findings = checks_.findings();
-  if (!findings || !findings->why_exact.empty() || !(mode().lossy() || ledger().spent() > 0)) return;
+  if (!findings || !findings->why_exact.empty() || !(mode().lossy() || ledger().spent() > 0))
+    return;
   round_off_mapper_.add(accounts_.totals().steps_given_up, steps_done(), state_,
                         findings->round_off, round_off / findings->report_unit);
 }

@@ -458,7 +458,8 @@ std::optional<StateCopy> NoiseChecks::checkpoint_error(std::uint64_t seed) {
   }
   // The codec states a bound, which a real state may come nearer to than the probe does.
   const double unit = energy / stated;
-  findings_->item_unit = unit > 0.5 && unit < 1 + budget::kSlackShare ? 1 : 2 * unit;
+  const bool is_same_norm = unit > 0.5 && unit < 1 + budget::kSlackShare;
+  findings_->item_unit = is_same_norm ? std::max(unit * (1 + budget::kSlackShare), 1.0) : 2 * unit;
   followed_.save_scale = std::sqrt(probe_energy() / energy);
   trial_->state().scale(findings_->amplitude * followed_.save_scale);
   return trial_->copy_state();

@@ -61,8 +61,8 @@ class Rock:
         steps = draw.randint(500, 700)
         self.starts = [Start(steps, 0.5, draw.randint(steps // 2, steps - 60)),
                        Start(steps, draw.uniform(0.7, 0.85))]
-        source = {"own_block": (n // 4,) * 2, "loud": (n // 4, 3 * n // 4)}.get(family, (n // 8,) * 2)
-        radius = np.hypot(x - source[0], z - source[1])
+        source = {"own_block": (2, 2), "loud": (2, 6)}.get(family, (1, 1))  # In eighths.
+        radius = np.hypot(x - source[0] * n // 8, z - source[1] * n // 8)
         if family in ("block", "halo"):
             # The stiff node traps a mode that is faster than any wave.
             trap = n // 2 - (1 if self.has_halos else 4), n // 2 + draw.randint(2, n // 8)
@@ -155,7 +155,8 @@ class Belt:
         state = field, belt = np.zeros((2, half, self.LENGTH))
         field[...] = np.random.default_rng(comm.rank).normal(size=field.shape)
         counts = [half * comm.rank, half * (1 - comm.rank)]
-        there, back = (run.plan_alltoallv(float, comm, counts, [0, 0], counts, [0, 0]) for _ in "ab")
+        there = run.plan_alltoallv(float, comm, counts, [0, 0], counts, [0, 0])
+        back = run.plan_reverse(there)
 
         def advance(amplitudes: Any) -> None:
             sent, away, returned = np.zeros((3, half))
@@ -193,7 +194,7 @@ def take(solver: Rock | Belt, start: Start, **options: Any) -> tuple[Any, float,
 
 def judge(seed: int, family: str = "") -> dict[str, Any]:
     draw, family = Random(seed), family or FAMILIES[seed % len(FAMILIES)]
-    solver = Belt(draw) if family == "repriced" else Rock(draw, family)
+    solver: Rock | Belt = Belt(draw) if family == "repriced" else Rock(draw, family)
     *earlier, last = solver.starts
     exact, peak, _ = take(solver, last, compress="off")
     with tempfile.TemporaryDirectory() as scratch:

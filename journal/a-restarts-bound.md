@@ -1,0 +1,1 @@
+# a-restarts-bound

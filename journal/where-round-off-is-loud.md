@@ -1,0 +1,1 @@
+# where-round-off-is-loud

@@ -1,0 +1,45 @@
+"""Errors that earlier starts have let in, and round-off, stay within their bounds."""
+import json
+from typing import Any
+
+import pytest
+
+from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
+
+pytestmark = needs_open_mpi
+
+
+def searched(search: str, seed: int, count: int, *words: str) -> list[Any]:
+    """It fails if a run breaks the promise."""
+    command = [PYTHON, "-m", f"tests.accuracy.{search}", str(seed), str(count), *words]
+    result = mpirun(command, (1, 1), env={"OPENBLAS_NUM_THREADS": "1"})
+    return [json.loads(line) for line in result.stdout.splitlines()]
+
+
+@pytest.mark.parametrize("seed, family", [(0, "block"), (1, "halo")])
+def test_the_verdict_has_the_noise_of_earlier_boxes(seed: int, family: str) -> None:
+    assert "errors gain energy" in searched("history_search", seed, 1, family)[0]["why_exact"]
+
+
+def test_round_off_is_tested_where_no_noise_goes() -> None:
+    assert "It grows" in searched("history_search", 3, 1, "own_block")[0]["why_exact"]
+
+
+def test_a_longer_run_charges_the_earlier_errors_again() -> None:
+    line, = searched("history_search", 5, 1, "repriced")
+    assert 0 < line["given_up"] < 600 and line["why_exact"] == ""
+
+
+def test_a_longer_run_that_may_not_round_gives_up_a_rounded_restart() -> None:
+    line, = searched("history_search", 1, 1, "rounded")
+    assert 0 < line["given_up"] < 300 and line["why_exact"] == ""
+
+
+def test_a_sound_solver_keeps_its_steps_through_moves_and_extensions() -> None:
+    for line in searched("history_search", 0, 4, "sound"):
+        assert line["given_up"] == 0 and line["error"] > 0, line
+
+
+def test_a_restart_keeps_its_bound_in_the_solvers_norm_at_every_level() -> None:
+    for line in searched("restart_search", 0, 6):
+        assert line["error"] > 0.1, line

@@ -29,13 +29,22 @@ std::set<std::pair<int, int>> partners_in(const PieceSet& set) {
 
 void Fallback::add(std::vector<int> holders) {
   std::ranges::sort(holders);
-  if (holders.size() <= 2) needs_.insert(std::move(holders));
+  needs_.insert(std::move(holders));
 }
 
 void Fallback::add(const Manifest& parent) {
   for (const PieceSet& set : parent.sets) {
     for (const PieceEntry& piece : set.pieces) add(piece.holders);
   }
+}
+
+Fallback Fallback::without(const std::set<int>& failed) const {
+  Fallback rest;
+  for (std::vector<int> holders : needs_) {
+    std::erase_if(holders, [&](int machine) { return failed.contains(machine); });
+    rest.needs_.insert(std::move(holders));
+  }
+  return rest;
 }
 
 bool Fallback::is_lost_with(const std::vector<int>& holders) const {

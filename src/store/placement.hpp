@@ -26,10 +26,13 @@ class Fallback {
   void add(std::vector<int> holders);
   void add(const Manifest& parent);
 
+  /// The same once these machines' copies are gone.
+  Fallback without(const std::set<int>& failed) const;
+
   bool is_lost_with(const std::vector<int>& holders) const;
 
  private:
-  std::set<std::vector<int>> needs_;  ///< Sorted, and of two machines at most.
+  std::set<std::vector<int>> needs_;  ///< Each is sorted.
 };
 
 /// What `Placement::next_holder` aims at for one piece.

@@ -33,6 +33,7 @@ void fuzz(std::span<const std::byte> bytes) {
   refusing_cleanly([&] { round_trip<PartList>(sealed); });
   refusing_cleanly([&] { round_trip<Mark>(sealed); });
   refusing_cleanly([&] { round_trip<Reached>(sealed); });
+  refusing_cleanly([&] { round_trip<Reread>(sealed); });
   refusing_cleanly([&] { round_trip<StreamNote>(sealed); });
   refusing_cleanly([&] {
     for (const PieceSet& set : round_trip<Manifest>(sealed).sets) {

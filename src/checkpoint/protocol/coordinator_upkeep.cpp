@@ -1,4 +1,6 @@
 // The part of `Coordinator` that looks after what is already stored.
+#include <bit>
+
 #include "checkpoint/protocol/coordinator.hpp"
 
 namespace sbx::checkpoint {
@@ -11,8 +13,15 @@ Task<> Coordinator::require_own_folder() {
   if (replies.front().value.owner > incarnation()) throw Error(Exit::fenced, kTakenOver);
 }
 
+// A disk that is slow now and then may die later, so each is looked into at ever longer intervals.
+void Coordinator::note_failed_disks() {
+  for (const int machine : cluster_.suspects())
+    has_failed_disk_ |= std::has_single_bit(++failures_of_disks_[machine]) && !cluster_.is_lean();
+}
+
 Task<> Coordinator::mend_other_runs() {
-  if (!replicas_.take_news_of_loss()) co_return;
+  const bool has_lost_copy = replicas_.take_news_of_loss();
+  if (!std::exchange(has_failed_disk_, false) && !has_lost_copy) co_return;
   other_runs_.list_again();
   while (other_runs_.has_unmaintained()) co_await other_runs_.maintain_next();
 }
@@ -39,6 +48,7 @@ Task<> Coordinator::scrub_kept() {
     auto rest = replicas_.mend(sets);
     co_await rest;
   }
+  note_failed_disks();
   co_await mend_other_runs();
   replicas_.scrub(std::move(sets));
 }

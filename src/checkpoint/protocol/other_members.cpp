@@ -59,28 +59,11 @@ Task<bool> needs_other_members(const Cluster& cluster, const StoresFound& seen, 
 
 }  // namespace
 
-Task<bool> fetch_from_members(Cluster& cluster, const StoresFound& seen,
-                              std::optional<SetId> visited) {
-  const std::vector<SetId> candidates = seen.candidates();
-  if (!cluster.settings().has_members || candidates.empty()) co_return false;
-  const SetId best = visited.value_or(candidates.front());
-  request::Fetch fetch;
-  if (const bool needs = co_await needs_other_members(cluster, seen, best, fetch); !needs)
-    co_return false;
-  fetch.run = best.incarnation.run();
-  if (seen.last) fetch.last = seen.last->start.incarnation;
-  std::vector<int> takers;
-  std::set<PieceId> present;
-  for (std::size_t m = 0; m < seen.machines.size(); ++m) {
-    fetch.own_members.push_back(cluster.placement().machines()[m].member);
-    const auto& store = seen.machines[m];
-    if (!store) continue;
-    present.insert(store->pieces.begin(), store->pieces.end());
-    if ((store->manifests.empty() && !visited) || store->holds_run(fetch.run))
-      takers.push_back(cluster.keepers()[m]);
-  }
-  std::int64_t files = 0;
-  std::int64_t rescued = 0;
+Task<Fetched> deal_fetch(const Cluster& cluster, request::Fetch fetch, std::vector<int> takers,
+                         const std::set<PieceId>& present) {
+  for (const Machine& machine : cluster.placement().machines())
+    fetch.own_members.push_back(machine.member);
+  Fetched all;
   int dealt_to = 0;
   // If a disk is full or fails, the pieces are dealt again among the others.
   while (!takers.empty() && std::ssize(takers) != dealt_to) {
@@ -97,21 +80,46 @@ Task<bool> fetch_from_members(Cluster& cluster, const StoresFound& seen,
         cluster.world().say(reply.error->what());
         std::erase(takers, reply.rank);
       }
-      files += reply.value.files;
-      rescued += reply.value.rescued;
-      auto& witnesses = cluster.settings().far_witnesses;
-      if (!visited) witnesses = std::max(witnesses, reply.value.witnesses);
+      all.files += reply.value.files;
+      all.rescued += reply.value.rescued;
+      all.witnesses = std::max(all.witnesses, reply.value.witnesses);
     }
   }
-  if (files > 0) {
+  if (all.files > 0) {
     cluster.world().say(
-        fmt::format("{} files came from machines that have no rank of this run", files));
+        fmt::format("{} files came from machines that have no rank of this run", all.files));
   }
-  if (rescued > 0) {
-    cluster.world().say(
-        fmt::format("taking in {} copies that the nodes have made since the last start", rescued));
+  if (all.rescued > 0) {
+    cluster.world().say(fmt::format(
+        "taking in {} copies that the nodes have made since the last start", all.rescued));
   }
-  co_return files + rescued > 0;
+  co_return all;
+}
+
+Task<bool> fetch_from_members(Cluster& cluster, const StoresFound& seen,
+                              std::optional<SetId> visited) {
+  const std::vector<SetId> candidates = seen.candidates();
+  if (!cluster.settings().has_members || candidates.empty()) co_return false;
+  const SetId best = visited.value_or(candidates.front());
+  request::Fetch fetch;
+  if (const bool needs = co_await needs_other_members(cluster, seen, best, fetch); !needs)
+    co_return false;
+  fetch.run = best.incarnation.run();
+  if (seen.last) fetch.last = seen.last->start.incarnation;
+  std::vector<int> takers;
+  std::set<PieceId> present;
+  for (std::size_t m = 0; m < seen.machines.size(); ++m) {
+    const auto& store = seen.machines[m];
+    if (!store) continue;
+    present.insert(store->pieces.begin(), store->pieces.end());
+    if ((store->manifests.empty() && !visited) || store->holds_run(fetch.run))
+      takers.push_back(cluster.keepers()[m]);
+  }
+  auto dealt = deal_fetch(cluster, fetch, takers, present);
+  const Fetched fetched = co_await dealt;
+  auto& witnesses = cluster.settings().far_witnesses;
+  if (!visited) witnesses = std::max(witnesses, fetched.witnesses);
+  co_return fetched.files + fetched.rescued > 0;
 }
 
 }  // namespace sbx::checkpoint

@@ -5,6 +5,7 @@
 
 #include "checkpoint/protocol/anchor.hpp"
 #include "checkpoint/protocol/opened_run.hpp"
+#include "checkpoint/protocol/other_members.hpp"
 #include "checkpoint/protocol/restore.hpp"
 
 namespace sbx::checkpoint {
@@ -21,6 +22,18 @@ auto holders_of_lists(const std::map<int, Inventory>& inventories) {
 std::vector<int> on_ring(const Placement& ring, std::vector<int> machines) {
   std::erase_if(machines, [&](int machine) { return ring.is_excluded(machine); });
   return machines;
+}
+
+/// Whether a part has no list among the `sets`, or a piece of them no holder.
+bool lacks_pieces(const Manifest& manifest, const std::vector<PieceSet>& sets) {
+  std::set<SetId> whole;
+  for (const PieceSet& set : sets) {
+    if (std::ranges::none_of(set.pieces, [](const auto& piece) { return piece.holders.empty(); }))
+      whole.insert(set.id);
+  }
+  Retention listed;
+  retain(listed, manifest);
+  return !std::ranges::all_of(listed.pieces, [&](const SetId& id) { return whole.contains(id); });
 }
 
 }  // namespace
@@ -143,11 +156,10 @@ bool OtherRuns::is_short(const Opened& other, const Placement& ring) const {
     });
   };
   std::int64_t with_manifest = 0;
-  bool is_short = false;
+  bool is_short = cluster_->settings().has_members && !can_read(other);
   for (const int machine : ring.ring()) {
     with_manifest += other.has_manifest(machine) ? 1 : 0;
-    is_short |= !other.has_manifest(machine) && !unfit.contains(machine) &&
-                !cluster_->suspects().contains(machine);
+    is_short |= !other.has_manifest(machine) && !unfit.contains(machine);
   }
   for (const PieceSet& set : manifest.sets) is_short |= lacks(set.id, quotas.of(set));
   auto with_list = holders_of_lists(other.inventories);
@@ -166,6 +178,11 @@ Task<> OtherRuns::repair(Opened& other, const Placement& ring) const {
   const std::set<int> writable = co_await make_writable(other, ring);
   const std::function all = [](const Manifest::Part&) { return true; };
   co_await find_sets(other, all);
+  if (cluster_->settings().has_members && other.is_in_full_view() &&
+      lacks_pieces(other.manifest, other.sets)) {
+    co_await fetch_from_idle(other, writable);
+    co_await find_sets(other, all);
+  }
   co_await copy_pieces(other, ring, writable, known);
   if (std::ssize(writable) <
       std::min<std::int64_t>(manifest.copies_of(manifest.state()), std::ssize(cluster_->names()))) {
@@ -207,7 +224,8 @@ std::set<int> OtherRuns::unfit_machines(const Opened& other) const {
   for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
     const bool is_its =
         other.inventories.contains(m) || other.outdated.contains(m) || !other.stores->contains(m);
-    if (!is_its || cluster_->placement().is_excluded(m)) unfit.insert(m);
+    const bool has_failed = cluster_->suspects().contains(m) && !other.inventories.contains(m);
+    if (!is_its || has_failed || cluster_->placement().is_excluded(m)) unfit.insert(m);
   }
   return unfit;
 }
@@ -234,6 +252,25 @@ Task<std::set<int>> OtherRuns::make_writable(Opened& other, const Placement& rin
   if (const bool is_its = co_await inspect(other, takers); !is_its)
     throw Error(Exit::halted, "a later start has taken it");
   co_return writable;
+}
+
+Task<> OtherRuns::fetch_from_idle(Opened& other, const std::set<int>& writable) const {
+  request::Fetch fetch;
+  fetch.place = Place::other;
+  fetch.folder = folder_of(*other.stores);
+  fetch.run = other.run();
+  fetch.last = other.roster.start.incarnation;
+  fetch.restorable = other.manifest.id();
+  for (const auto& part : other.manifest.parts()) fetch.parts.push_back(part.set);
+  std::vector<int> takers;
+  takers.reserve(writable.size());
+  for (const int machine : writable) takers.push_back(cluster_->keepers()[machine]);
+  std::set<PieceId> present;
+  for (const auto& piece : other.holders) present.insert(piece.first);
+  auto dealt = deal_fetch(*cluster_, fetch, takers, present);
+  co_await dealt;
+  if (const bool is_its = co_await inspect(other, takers); !is_its)
+    throw Error(Exit::halted, "a later start has taken it");
 }
 
 Task<> OtherRuns::copy_lists(const Opened& other, std::set<int> writable) const {

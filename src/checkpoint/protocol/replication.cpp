@@ -159,9 +159,13 @@ Task<> Cluster::replicate(std::vector<Need> needs, const Fallback& fallback, Ori
   for (int round = 0; round < kMostRounds; ++round) {
     std::vector<std::pair<int, Order>> orders;
     std::vector<const Need*> owners;
+    // A full disk still has its copies of the parent, but any other that fails may not.
+    std::set<int> broken;
+    std::ranges::set_difference(failed, full, std::inserter(broken, broken.end()));
+    const Fallback left = fallback.without(broken);
     for (const Need& need : needs) {
       for (auto planned = need.holders();;) {
-        const auto machine = next_holder(need, placement_, fallback, planned, failed);
+        const auto machine = next_holder(need, placement_, left, planned, failed);
         if (!machine) break;
         planned.push_back(*machine);
         const int rank = placement_.handler(need.rank, *machine);

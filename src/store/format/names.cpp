@@ -56,6 +56,8 @@ std::string veto_name(const SetId& set) { return set_name(set) + ".veto"; }
 
 std::string refusal_name(const SetId& set) { return set_name(set) + ".refused"; }
 
+std::string reread_name(const SetId& set) { return set_name(set) + ".reread"; }
+
 std::string piece_name(const PieceId& piece) {
   return fmt::format("{}-rank{}.piece", set_name(piece.set), piece.rank);
 }

@@ -228,18 +228,21 @@ template Buffer seal(const PartList&);
 template Buffer seal(const Roster&);
 template Buffer seal(const Mark&);
 template Buffer seal(const Reached&);
+template Buffer seal(const Reread&);
 template Buffer seal(const StreamNote&);
 template Manifest unseal(std::span<const std::byte>);
 template PartList unseal(std::span<const std::byte>);
 template Roster unseal(std::span<const std::byte>);
 template Mark unseal(std::span<const std::byte>);
 template Reached unseal(std::span<const std::byte>);
+template Reread unseal(std::span<const std::byte>);
 template StreamNote unseal(std::span<const std::byte>);
 template std::optional<Manifest> unseal_if_whole(std::span<const std::byte>);
 template std::optional<PartList> unseal_if_whole(std::span<const std::byte>);
 template std::optional<Roster> unseal_if_whole(std::span<const std::byte>);
 template std::optional<Mark> unseal_if_whole(std::span<const std::byte>);
 template std::optional<Reached> unseal_if_whole(std::span<const std::byte>);
+template std::optional<Reread> unseal_if_whole(std::span<const std::byte>);
 template std::optional<StreamNote> unseal_if_whole(std::span<const std::byte>);
 
 std::map<std::int64_t, SeriesIndex::Frame> SeriesIndex::frames() const {

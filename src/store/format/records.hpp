@@ -298,6 +298,25 @@ struct Reached {
   }
 };
 
+/// How far failed starts have got with reading an archived checkpoint's files again.
+struct Reread {
+  static constexpr std::string_view kMagic = "SBXREREA";
+  static constexpr std::string_view kWhat = "note of a reading";
+  static constexpr std::uint32_t kLatest = 1;
+
+  struct Set {
+    SetId id;
+    int files = 0;  ///< Its first so many were sound.
+    static auto fields(auto& s) { return std::tie(s.id, s.files); }
+  };
+
+  SetId checkpoint;
+  std::int64_t restarts = 0;  ///< Of the start that wrote this.
+  std::vector<Set> sets{};
+
+  static auto fields(auto& s) { return std::tie(s.checkpoint, s.restarts, s.sets); }
+};
+
 /// Which run wrote a stream's file.
 struct StreamNote {
   static constexpr std::string_view kMagic = "SBXSTREA";

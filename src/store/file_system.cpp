@@ -154,6 +154,12 @@ class PosixFileSystem final : public FileSystem {
     return Status{false, status.st_size, nanoseconds(status.st_mtim), nanoseconds(status.st_ctim)};
   }
 
+  std::int64_t room_in(const Path& folder) override {
+    std::error_code error;
+    const auto space = std::filesystem::space(folder, error);
+    return error ? 0 : static_cast<std::int64_t>(space.available);
+  }
+
   std::int64_t birth_of(const Path& path) override {
     struct statx status {};
     if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 ||

@@ -67,6 +67,9 @@ class FileSystem {
   /// When it was made, in nanoseconds, which no tool can set or change. 0 if the disk does not say.
   virtual std::int64_t birth_of(const Path& /*path*/) { return 0; }
 
+  /// The bytes that the folder's disk has free. 0 if it does not say.
+  virtual std::int64_t room_in(const Path& /*folder*/) { return 0; }
+
   /// Tells `is_occupied` that a process is at work in the folder, for as long as the result lives.
   /// It holds nobody up, and where the file system cannot do it nothing is ever occupied.
   virtual std::shared_ptr<void> occupy(const Path& /*folder*/) { return nullptr; }

@@ -9,6 +9,7 @@
 #include <chrono>
 #include <cmath>
 #include <csignal>
+#include <cstdlib>
 #include <ctime>
 #include <mutex>
 #include <set>
@@ -17,6 +18,7 @@
 #include "base/process.hpp"
 #include "checkpoint/host/stop_relay.hpp"
 #include "checkpoint/host/teams.hpp"
+#include "pulse/job_notes.hpp"
 #include "pulse/pulse.hpp"
 
 namespace sbx::checkpoint {
@@ -61,6 +63,23 @@ double spare_from_start_s = HUGE_VAL;  ///< The wait for other teams ends so lon
 std::set<std::filesystem::path>& stopped_folders() {
   static std::set<std::filesystem::path> folders;
   return folders;
+}
+
+/// The longest save of all the job's starts. A restart may not see one end before it must stop.
+double longest_save_of_job_s() {
+  constexpr std::string_view kNote = "save_s=";
+  static double noted_s = [&] {
+    double most_s = 0;
+    for (const std::string& note : pulse::job_notes()) {
+      if (note.starts_with(kNote)) most_s = std::max(most_s, std::atof(&note[kNote.size()]));
+    }
+    return most_s;
+  }();
+  if (longest_save_s > std::max(1.25 * noted_s, 1.0)) {
+    noted_s = longest_save_s;
+    pulse::leave_job_note(std::string(kNote) + std::to_string(std::lround(std::ceil(noted_s))));
+  }
+  return std::max(longest_save_s, noted_s);
 }
 
 void set_grace(const Caught& signal, std::time_t seconds) {
@@ -173,7 +192,7 @@ bool StopRequest::time_is_up(double limit_s, std::optional<double> started_at_s,
                              double agreeing_s) {
   const std::scoped_lock lock(mutex);
   // Time to wait for one save and make another, and some to spare.
-  const double saving_s = agreeing_s + 2 * longest_save_s + margin_s(limit_s);
+  const double saving_s = agreeing_s + 2 * longest_save_of_job_s() + margin_s(limit_s);
   // A job that only tested would never get on.
   return age_s(started_at_s) + saving_s + std::min(test_s, limit_s / 3) >= limit_s;
 }

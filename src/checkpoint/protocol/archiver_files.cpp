@@ -120,6 +120,22 @@ Task<bool> Archiver::reread(std::span<const PieceSet> sets, std::vector<Doubted>
   co_return met_damage;
 }
 
+// A few writers may be held by their own links, and not by the archive. A long wave is not.
+void Archiver::note_pace(const std::vector<std::pair<int, Order>>& wave, double took_s) {
+  constexpr double kShortest_s = 1;
+  constexpr double kLong_s = 60;
+  constexpr double kLeastShare = 1.0 / 16;
+  if (!draining_ || took_s < kShortest_s) return;
+  const PieceSet& state = draining_->state();
+  std::int64_t bytes = 0;
+  for (const auto& each : wave) bytes += each.second.size;
+  const double share = static_cast<double>(bytes) / static_cast<double>(stored_bytes(state));
+  const bool is_of_state =
+      std::ranges::any_of(wave, [&](const auto& each) { return each.second.id.set == state.id; });
+  if (is_of_state && (share >= kLeastShare || took_s >= kLong_s || wave.size() >= kMostWriters))
+    expected_drain_s_ = took_s / share;
+}
+
 int Archiver::with_archive(int rank) const {
   return without_archive_.contains(cluster_->placement().machine_of(rank)) ? 0 : rank;
 }
@@ -196,7 +212,9 @@ Task<> Archiver::copy_in_waves(std::vector<std::pair<int, Order>> orders, Conten
         for (Order& order : by_writer[writers.back()])
           wave.emplace_back(writers.back(), std::move(order));
       }
+      const double began_s = cluster_->world().now_s();
       co_await copy_wave(wave);
+      note_pace(wave, cluster_->world().now_s() - began_s);
       for (const auto& done : wave) contents.names.insert(piece_name(done.second.id));
       writers_ = std::min(2 * writers_, kMostWriters);
     }

@@ -11,6 +11,9 @@
 namespace sbx::checkpoint {
 namespace {
 
+/// Extra copies must leave room for a like run's three checkpoints, in two copies.
+constexpr std::int64_t kStatesOfRoom = 6;
+
 auto holders_of_lists(const std::map<int, Inventory>& inventories) {
   std::map<SetId, std::set<int>> with_list;
   for (const auto& [machine, inventory] : inventories) {
@@ -51,7 +54,12 @@ Task<> OtherRuns::restore_copies(Opened& other) {
   for (auto& checkpoint : needed) {
     other.manifest = std::move(checkpoint.first);
     other.cover = checkpoint.second;
-    if (!is_short(other, ring) && (has_repaired || !has_rescued_to_take(other))) continue;
+    Lack lack = find_lack(other, ring);
+    if (!has_repaired && has_rescued_to_take(other)) lack = Lack::lost_copies;
+    if (lack == Lack::nothing) continue;
+    if (lack == Lack::shed_copies) {
+      if (const bool fits = co_await has_room_for_extras(other, ring); !fits) continue;
+    }
     if (!std::exchange(has_repaired, true)) {
       cluster_->world().say(fmt::format("the run of {} has lost copies, which are made again",
                                         folder_of(*other.stores)));
@@ -141,18 +149,48 @@ Quota OtherRuns::affordable(const Opened& other, Quota quota) {
   return other.is_large_enough ? quota : Quota{quota.least, quota.least};
 }
 
-bool OtherRuns::is_short(const Opened& other, const Placement& ring) const {
+// Or each start would fill the disks, and empty them again.
+Task<bool> OtherRuns::has_room_for_extras(Opened& other, const Placement& ring) const {
+  if (cluster_->is_lean()) co_return false;
+  std::vector<int> keepers;
+  for (const int machine : ring.ring()) {
+    if (other.inventories.contains(machine)) keepers.push_back(cluster_->keepers()[machine]);
+  }
+  const request::AskRoom ask;
+  auto round = cluster_->calls().ask_all(keepers, ask, cluster_->deadline_s());
+  const auto replies = co_await round;
+  const auto fits = [&](std::int64_t bytes) {
+    const auto is_roomy = [&](const auto& reply) {
+      return reply.value >= bytes / std::ssize(replies);
+    };
+    return 2 * std::ranges::count_if(replies, is_roomy) > std::ssize(replies);
+  };
+  std::int64_t bytes = kStatesOfRoom * stored_bytes(other.manifest.state());
+  if (!fits(bytes)) co_return false;
+  const std::function all = [](const Manifest::Part&) { return true; };
+  co_await find_sets(other, all);
+  for (const PieceSet& set : other.sets) {
+    const Quota quota = quotas_of(other).of(set);
+    bytes += (quota.wanted - quota.least) * stored_bytes(set);
+  }
+  co_return fits(bytes);
+}
+
+OtherRuns::Lack OtherRuns::find_lack(const Opened& other, const Placement& ring) const {
   const Manifest& manifest = other.manifest;
   const Quotas quotas = quotas_of(other);
   const std::set<int> unfit = unfit_machines(other);
+  bool lacks_extras = false;
   const auto lacks = [&](const SetId& set, Quota quota) {
     quota = affordable(other, quota);
     // Full disks give up all the extra copies, and a machine that is gone takes only some.
     const bool has_shed = quota.wanted > quota.least && !other.has_more_than(set, quota.least);
     return other.has_piece(set, [&](int rank, const std::vector<int>& all) {
       const std::vector<int> holders = on_ring(ring, all);
-      if (has_shed && std::ssize(holders) >= quota.least) return false;
-      return cluster_->next_holder({nullptr, rank, quota}, ring, {}, holders, unfit).has_value();
+      if (!cluster_->next_holder({nullptr, rank, quota}, ring, {}, holders, unfit)) return false;
+      if (!has_shed || std::ssize(holders) < quota.least) return true;
+      lacks_extras = true;
+      return false;
     });
   };
   std::int64_t with_manifest = 0;
@@ -169,7 +207,8 @@ bool OtherRuns::is_short(const Opened& other, const Placement& ring) const {
     is_short |= lacks(part.set, quota);
     is_short |= lists > 0 && lists < std::min<std::int64_t>(quota.least, with_manifest);
   }
-  return is_short;
+  if (is_short) return Lack::lost_copies;
+  return lacks_extras ? Lack::shed_copies : Lack::nothing;
 }
 
 Task<> OtherRuns::repair(Opened& other, const Placement& ring) const {
@@ -183,7 +222,7 @@ Task<> OtherRuns::repair(Opened& other, const Placement& ring) const {
     co_await fetch_from_idle(other, writable);
     co_await find_sets(other, all);
   }
-  co_await copy_pieces(other, ring, writable, known);
+  const bool is_whole = co_await copy_pieces(other, ring, writable, known);
   if (std::ssize(writable) <
       std::min<std::int64_t>(manifest.copies_of(manifest.state()), std::ssize(cluster_->names()))) {
     cluster_->world().say(
@@ -215,7 +254,9 @@ Task<> OtherRuns::repair(Opened& other, const Placement& ring) const {
   request::Log log{Event("copies_restored", manifest.id().step), Sync::with_name};
   log.event->with("checkpoint", set_name(manifest.id()));
   log.place = Place::other;
-  auto logged = cluster_->calls().ask_all(lacking, log, cluster_->deadline_s());
+  // It tells `sbx verify` to expect the extra copies again.
+  const std::vector<int>& told = is_whole && other.is_large_enough ? keepers : lacking;
+  auto logged = cluster_->calls().ask_all(told, log, cluster_->deadline_s());
   co_await logged;
 }
 
@@ -286,8 +327,8 @@ Task<> OtherRuns::copy_lists(const Opened& other, std::set<int> writable) const 
   }
 }
 
-Task<> OtherRuns::copy_pieces(Opened& other, const Placement& ring, std::set<int> writable,
-                              const std::map<PieceId, std::vector<int>>& known) const {
+Task<bool> OtherRuns::copy_pieces(Opened& other, const Placement& ring, std::set<int> writable,
+                                  const std::map<PieceId, std::vector<int>>& known) const {
   std::set<int> failed;
   for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
     if (!writable.contains(m)) failed.insert(m);
@@ -314,6 +355,8 @@ Task<> OtherRuns::copy_pieces(Opened& other, const Placement& ring, std::set<int
   for (const Need& need : needs) {
     if (!need.holders().empty()) other.holders[{need.set->id, need.rank}] = need.holders();
   }
+  co_return std::ranges::all_of(
+      needs, [&](const Need& need) { return ring.meets(need.quota.wanted, need.holders()); });
 }
 
 const OtherRuns::PiecesByMachine& OtherRuns::rescued_of(std::uint64_t run) const {

@@ -226,6 +226,7 @@ Task<std::vector<Need>> Replicas::find_sources(std::vector<Need>& needs) {
     need.donors = std::exchange(need.holders(), {});
     needs.push_back(std::move(need));
   }
+  co_await cluster_->fetch_from_archive(needs, failed_);
   co_return co_await cluster_->remove_unreadable(needs);
 }
 

@@ -76,6 +76,30 @@ Task<> Cluster::top_up(std::vector<Need> needs, Place place, const Placement& ri
   }
 }
 
+Task<> Cluster::fetch_from_archive(std::vector<Need>& needs, const std::set<int>& failed) {
+  std::vector<std::pair<int, Order>> wave;
+  std::vector<Need*> owners;
+  for (auto need = needs.begin(); settings_.has_archive && need != needs.end();) {
+    for (; need != needs.end() && wave.size() < fetches_at_once_; ++need) {
+      if (!need->holders().empty() || !need->donors.empty()) continue;
+      const auto machine = placement_.next_holder({need->rank, 1}, {}, failed);
+      if (!machine) co_return;
+      const int rank = placement_.handler(need->rank, *machine);
+      wave.emplace_back(rank, order(*need->set, need->rank, rank)).second.sources = {
+          {rank, Place::archive}};
+      owners.push_back(&*need);
+    }
+    const Failures failures = co_await copy(wave, Place::machine, long_deadline_s());
+    for (std::size_t i = 0; i < wave.size(); ++i) {
+      if (!failures[i]) owners[i]->holders().push_back(placement_.machine_of(wave[i].first));
+    }
+    if (std::ranges::all_of(failures, [](const auto& each) { return each.has_value(); })) co_return;
+    fetches_at_once_ = std::max(fetches_at_once_, 2 * wave.size());
+    wave.clear();
+    owners.clear();
+  }
+}
+
 Task<> Cluster::log_seats(const Placement& ring, Place place) const {
   const std::string by = folder_name(participant_->incarnation().value());
   std::map<int, request::Log> notes;

@@ -27,6 +27,7 @@ set(sbx_long_tests
   faults.test_faults=200
   fft.test_fft_runs=65
   fft_test_6=110
+  history_simulation_test=50
   launch.test_launch_hangs=60
   launch.test_launch_hidden_pages=50
   launch.test_launch_nodes=70

@@ -34,6 +34,36 @@ std::size_t fewest_copies(Schedule& schedule, const Job& job, bool of_frames = f
   return std::ranges::min_element(copies, {}, &Judge::Copies::value_type::second)->second;
 }
 
+TEST(Copies, AfterADiskHasFailedNoTwoMachinesTakeBothCheckpoints) {
+  for (int seed = 0; seed < 12; ++seed) {
+    const int machines = 6 + seed % 6;
+    const int failing = 1 + seed % 5;
+    Schedule schedule(seed, machines, 0);
+    Site& site = schedule.site();
+    schedule.plan.pause_s = 1;
+    Job& job = schedule.launch();
+    site.run_until([&] { return job.newest() && job.newest()->parent; });
+    site.run_for(0.5);
+    site.machines[failing].break_down(Breakdown::dead, site.now_s());
+    schedule.await(job);
+    const Manifest& newest = job.newest().value();
+    std::map<PieceId, std::set<int>> holders;
+    for (int m = 0; m < machines; ++m) {
+      for (const std::string& name : site.machines[m].disk.file_names()) {
+        if (const auto id = parse_piece_name(name); id && m != failing) holders[*id].insert(m);
+      }
+    }
+    for (int pair = 0; pair < machines * machines; ++pair) {
+      const std::set lost{pair / machines, pair % machines};
+      std::set<SetId> broken;
+      for (const auto& [id, held] : holders) {
+        if (std::ranges::includes(lost, held)) broken.insert(id.set);
+      }
+      EXPECT_FALSE(broken.contains(newest.id()) && broken.contains(newest.parent.value())) << seed;
+    }
+  }
+}
+
 TEST(Copies, RandomSchedulesWithRacksHeldCommitsAndChangingCopiesKeepThePromises) {
   const char* wanted = std::getenv("SBX_SCHEDULES");
   for (int seed = 0; seed < (wanted != nullptr ? std::atoi(wanted) : 150); ++seed) {

@@ -1,6 +1,8 @@
 """The wall-time limit counts from the start of the process, however late the library is loaded."""
 from pathlib import Path
 
+import pytest
+
 from tests.support.mpirun import PYTHON, mpirun
 
 PROGRAM = """
@@ -18,6 +20,13 @@ with sbx.exit_on_error(), sbx.Run(MPI.COMM_WORLD, steps=1, checkpoint_folder=sys
 
 def test_a_set_up_that_uses_the_time_stops_the_run(tmp_path: Path) -> None:
     mpirun([PYTHON, "-c", PROGRAM, tmp_path], machines=[1], code=75)
+
+
+def test_a_restart_leaves_time_for_the_longest_save_of_earlier_starts(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SBX_JOB_NOTES", "save_s=2 save_s=5000")
+    program = PROGRAM.replace("time.sleep(5)", "").replace("limit_s=5", "limit_s=10000")
+    mpirun([PYTHON, "-c", program, tmp_path], machines=[1], code=75)
 
 
 def test_a_run_begins_no_step_that_would_pass_the_limit(tmp_path: Path) -> None:

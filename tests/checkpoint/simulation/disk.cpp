@@ -61,6 +61,7 @@ std::vector<std::string> Disk::list(const Path& folder) {
 }
 
 Buffer Disk::read(const Path& file, std::int64_t offset, std::int64_t count) {
+  if (before_piece && file.extension() == ".piece") before_piece(Call::read);
   before(Call::read);
   const Buffer& data = require(file)->data;
   const auto first = data.begin() + std::min(offset, std::ssize(data));
@@ -86,6 +87,7 @@ void Disk::plant_bugs(const Path& draft) const {
 }
 
 void Disk::write_and_sync(const Path& file, std::int64_t offset, std::span<const std::byte> bytes) {
+  if (before_piece && file.native().find(".piece.") != std::string::npos) before_piece(Call::write);
   before(Call::write);
   if (offset == 0) {
     const auto folder = require(file.parent_path());

@@ -39,6 +39,8 @@ class Disk final : public FileSystem {
   enum class Call : std::uint8_t { read, write, sync, rename, remove };
   /// Runs before each system call. It may throw, or let the rest of the world move on.
   std::function<void(Call)> before = [](Call) {};
+  /// Runs before that, if a piece's bytes are to be read or written. It may throw.
+  std::function<void(Call)> before_piece{};
   CachedNames* cached = nullptr;  ///< Those of the caller, if it caches any.
   Bug bug = Bug::none;
 

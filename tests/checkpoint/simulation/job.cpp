@@ -15,6 +15,10 @@ constexpr std::int64_t kFinished = 1'000'000;
 
 /// Unwinds a disk job whose process has died.
 struct Died {};
+/// Unwinds one that has done nothing yet, and is to be run again after so long.
+struct Postponed {
+  double delay_s = 0;
+};
 
 /// What a piece holds.
 struct Stamp {
@@ -115,12 +119,14 @@ class Job::Rank final : public World {
                [this, place] { serve(place); });
   }
 
-  void serve(Place place) {
+  void serve(Place place, bool has_waited = false) {
     auto& queue = queues_[static_cast<std::size_t>(place)];
     Volume& target = volume(place);
     if (target.breakdown == Breakdown::hung) return;
     // Another job may use the disk while this one is paused in a call.
     const auto outer = std::exchange(target.disk.before, [&](Disk::Call call) {
+      if (place == Place::archive && job_.plan_.without_archive.contains(machine))
+        fail(std::errc::no_such_file_or_directory);
       job_.before_call(machine, call);
       if (job_.dead_) throw Died{};
       if (target.breakdown == Breakdown::dead) fail(std::errc::io_error);
@@ -136,14 +142,32 @@ class Job::Rank final : public World {
     });
     auto* const outer_names = std::exchange(
         target.disk.cached, job_.plan_.cached_names ? &job_.cached_names_[&target.disk] : nullptr);
+    if (place == Place::archive && !has_waited) {
+      target.disk.before_piece = [&](Disk::Call call) {
+        const double alone_s = call == Disk::Call::read ? target.read_s : target.write_s;
+        if (alone_s > 0) throw Postponed{alone_s * static_cast<double>(count_at_archive())};
+      };
+    }
+    double delay_s = 0;
     try {
       queue.front()(target.disk);
     } catch (const Died&) {
+    } catch (const Postponed& postponed) {
+      delay_s = postponed.delay_s;
     }
+    target.disk.before_piece = nullptr;
     target.disk.cached = outer_names;
     target.disk.before = outer;
+    if (delay_s > 0)
+      return job_.later(now_s() + delay_s, *this, [this, place] { serve(place, true); });
     queue.pop_front();
     if (!queue.empty()) serve_later(place);
+  }
+
+  std::int64_t count_at_archive() const {
+    return std::ranges::count_if(job_.ranks_, [](const auto& rank) {
+      return !rank->queues_[static_cast<std::size_t>(Place::archive)].empty();
+    });
   }
 
   static void fail(std::errc code) { throw std::system_error(std::make_error_code(code)); }
@@ -332,7 +356,7 @@ Task<> Job::work() {
   Summary summary;
   if (newest()) summary.ledger = plan_.starts_over ? to_bytes(step) : newest()->summary.ledger;
   for (int save = 0; save < plan_.saves; ++save) {
-    co_await ranks_[0]->participant.scheduler().sleep(site_.uniform(0.01, 1));
+    co_await ranks_[0]->participant.scheduler().sleep(plan_.pause_s + site_.uniform(0.01, 1));
     step += 1 + site_.below(20);
     const auto held = plan_.holds_commits ? std::optional(offer(step)) : std::nullopt;
     if (site_.chance(plan_.keep_rate)) {
@@ -349,6 +373,7 @@ Task<> Job::work() {
     note("saved " + set_name(newest()->id()));
     observer_.saved(*this, begun_s);
   }
+  if (plan_.doubts_archive) coordinator_->archiver().doubt_all();
   archived_ = co_await coordinator_->drain();
   if (archived_ && plan_.settings.has_archive && newest()) observer_.archived(*this);
   co_await coordinator_->require_results();

@@ -34,8 +34,11 @@ struct JobPlan {
   /// As in a loop on `end_step`: the state is offered first, and its commit waits for the results.
   bool holds_commits = false;
   bool records_end = false;
-  bool finishes = false;       ///< Its last save is a result.
-  bool only_tends = false;     ///< It opens no run, and looks after those in the stores.
+  bool doubts_archive = false;    ///< It reads all of that again at its end.
+  std::set<int> without_archive;  ///< The machines that have not mounted it.
+  double pause_s = 0;             ///< Before each save, besides a random time.
+  bool finishes = false;          ///< Its last save is a result.
+  bool only_tends = false;        ///< It opens no run, and looks after those in the stores.
   bool has_members = false;    ///< Each machine keeps its place in the list, whichever seat it has.
   double stall_rate = 0;       ///< Of one rank's disk thread, just before a part is erased.
   std::string racks;           ///< A letter for each machine of the site, or empty.
@@ -82,6 +85,7 @@ class Job {
   Incarnation incarnation() const;
   const std::optional<Manifest>& newest() const { return coordinator_->newest(); }
   const std::optional<Manifest>& anchor() const { return coordinator_->anchor(); }
+  double longest_stop_s() const { return coordinator_->longest_stop_s(); }
   void expect_restart() { coordinator_->expect_restart(); }
 
   std::int64_t bytes_between_machines() const { return bytes_between_machines_; }

@@ -31,6 +31,9 @@ struct Volume {
   bool full_of_parked = false;         ///< It has room again once a rank is asked to make some.
   double hung_until_s = 0;
   double delay_s = 0;  ///< Of each job.
+  /// Of a piece's file in the archive, if no other is under way. Those that are share the pace.
+  double write_s = 0;
+  double read_s = 0;
   Breakdown breakdown = Breakdown::none;
   double broke_s = HUGE_VAL;
 

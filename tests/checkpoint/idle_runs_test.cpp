@@ -116,7 +116,7 @@ TEST(IdleRuns, AreRepairedWhenADiskFailsUnderARunningJob) {
     history.site.run_until([&] { return job.newest().has_value(); });
     history.site.run_for(1.5);
     history.site.machines[failing].break_down(Breakdown::dead, history.site.now_s());
-    std::erase(history.plan.machines, failing);
+    history.site.machines[failing].disk.wipe();
     history.schedule.await(job);
     EXPECT_EQ(job.failure(), "");
     history.check_result();

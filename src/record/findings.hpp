@@ -33,7 +33,7 @@ struct Recipe {
   bool from_start = false;  ///< And not from rest, which a step that is not affine may not bear.
   std::vector<double> rungs{};          ///< The probes' amplitudes.
   std::vector<std::uint8_t> outputs{};  ///< See `Findings::outputs`. Those arrays are left out.
-  bool has_start = true;                ///< Whether the initial state is marked.
+  bool has_start = true;                ///< Before format 16: whether the initial state is marked.
 
   /// Whether the store has the marks, and they hold for all of its steps. The rest is valid if so.
   bool is_kept = false;
@@ -115,6 +115,25 @@ struct Loss {
   }
 };
 
+/// The groups in which the sources of an `advance` are fired, in the order of their onsets.
+struct Firings {
+  std::vector<std::uint8_t> of_source{};  ///< From 1, or 0 if it never fires.
+  std::vector<std::int64_t> first_onsets{};
+  std::vector<std::int64_t> last_onsets{};
+  friend bool operator==(const Firings&, const Firings&) = default;
+  static auto fields(auto& s) { return std::tie(s.of_source, s.first_onsets, s.last_onsets); }
+};
+
+/// What is kept of sources that are so many, or so wide, that a step's sum could hide a change.
+/// See verify/source_marks.hpp.
+struct SourceMarks {
+  std::int64_t sources = 0;           ///< Those that have sums of their amplitudes.
+  std::vector<std::int64_t> steps{};  ///< Those whose sources have tiles, in rising order.
+  std::vector<std::uint8_t> roles{};  ///< See `Recipe::outputs`.
+  double strongest = 0;               ///< The largest value that any makes, over its array's size.
+  static auto fields(auto& s) { return std::tie(s.sources, s.steps, s.roles, s.strongest); }
+};
+
 /// Tells one problem from another, to round-off and on any number of ranks. The larger part, which
 /// has a sum for each tile of the grid and two for each step, is in kept fields.
 struct Identity {
@@ -159,6 +178,12 @@ struct Identity {
   RouteBits by_route{};
   /// The sum of each of `StepProjections::lone_sources`.
   std::vector<double> lone_sources{};
+
+  /// These three are in a later section, and none before format 16.
+  /// If the initial state has tiles: a digest of its bits and boxes, or 1 if that is not known.
+  std::optional<std::uint64_t> start_digest{};
+  std::optional<Firings> firings{};  ///< With none, the sources of each onset are a group.
+  std::optional<SourceMarks> source_marks{};
 
   [[nodiscard]] bool knows_solver() const { return !sizes.empty(); }
   static auto fields(auto& s) {

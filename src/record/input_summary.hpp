@@ -64,6 +64,19 @@ struct InputSummary {
   static auto fields(auto& s) { return std::tie(s.name, s.columns, s.ranges); }
 };
 
+/// A large column, of which a store keeps sums for each tile. See verify/input_tiles.hpp.
+struct TiledInput {
+  std::string name{};
+  std::uint8_t place = 0;
+  std::uint8_t numbers = 0;
+  InputForm form{};          ///< That of the order in which they were taken.
+  std::uint64_t boxes = 0;   ///< See `InputSummaries`.
+  std::uint64_t values = 0;  ///< A digest that no order changes.
+  static auto fields(auto& s) {
+    return std::tie(s.name, s.place, s.numbers, s.form, s.boxes, s.values);
+  }
+};
+
 struct InputSummaries {
   bool is_declared = false;  ///< By `input` or `no_inputs`.
   std::uint64_t boxes = 0;   ///< A digest.

@@ -24,8 +24,35 @@ constexpr std::int64_t kNever = INT64_MAX;
 
 std::vector<double> weights_of_sources(std::size_t count) {
   std::vector<double> weights(count);
-  for (std::size_t i = 0; i < count; ++i) weights[i] = weight_of(scramble(i + 1));
+  for (std::size_t i = 0; i < count; ++i) weights[i] = weight_of_source(i);
   return weights;
+}
+
+// Each group takes a test step. While there are few onsets, each has its own.
+Firings group_by_onset(std::span<const std::int64_t> onsets) {
+  constexpr std::size_t kFewOnsets = 32;
+  constexpr std::size_t kGroups = 16;
+  std::map<std::int64_t, std::uint8_t> groups;
+  for (const std::int64_t onset : onsets) groups[onset] = 0;
+  groups.erase(kNever);
+  const std::size_t each = groups.size() <= kFewOnsets ? 1 : (groups.size() - 1) / kGroups + 1;
+  Firings firings;
+  for (std::size_t i = 0; auto& [onset, group] : groups) {
+    if (i++ % each == 0) firings.first_onsets.push_back(onset);
+    firings.last_onsets.resize(firings.first_onsets.size());
+    firings.last_onsets.back() = onset;
+    group = static_cast<std::uint8_t>(firings.first_onsets.size());
+  }
+  for (const std::int64_t onset : onsets) firings.of_source.push_back(groups[onset]);
+  return firings;
+}
+
+void move_to_groups(std::vector<std::int64_t>& onsets, const Firings& firings, std::int64_t end) {
+  for (std::size_t i = 0; i < onsets.size(); ++i) {
+    const std::size_t group = i < firings.of_source.size() ? firings.of_source[i] : 0;
+    const std::int64_t onset = group > 0 ? firings.first_onsets[group - 1] : kNever;
+    onsets[i] = onset < end ? onset : kNever;
+  }
 }
 
 /// Whether the steps' sums are the store's to within what any one source may differ by.
@@ -264,8 +291,26 @@ StepProjections Amplitudes::mark_amplitudes(Trial& trial, std::span<const std::u
   return {std::move(sources)};
 }
 
-StepProjections Amplitudes::mark(const LocalSteps& steps, std::span<const std::uint8_t> scales,
-                                 const StoredSums& stored) const {
+StepProjections Amplitudes::mark(const LocalSteps& steps) const {
+  Firings firings;
+  StepProjections marks = mark(steps, scales(), {}, [&](std::vector<std::int64_t>& onsets) {
+    firings = group_by_onset(onsets);
+    move_to_groups(onsets, firings, std::ssize(projections_));
+  });
+  marks.firings = std::move(firings);
+  return marks;
+}
+
+StepProjections Amplitudes::mark_as(const Identity& stored, const LocalSteps& steps,
+                                    const StoredSums& sums) const {
+  return mark(steps, stored.scales, sums, [&](std::vector<std::int64_t>& onsets) {
+    if (stored.firings) move_to_groups(onsets, *stored.firings, std::ssize(projections_));
+  });
+}
+
+StepProjections Amplitudes::mark(
+    const LocalSteps& steps, std::span<const std::uint8_t> scales, const StoredSums& stored,
+    const std::function<void(std::vector<std::int64_t>& onsets)>& group) const {
   const auto own = this->scales();
   std::vector<double> units(own.size(), 1);
   for (std::size_t i = 0; i < units.size() && !scales.empty(); ++i)
@@ -284,6 +329,7 @@ StepProjections Amplitudes::mark(const LocalSteps& steps, std::span<const std::u
   };
   if (!empty()) trial_->list_sources(note);
   trial_->subject().comm->broadcast(onsets, 0);
+  group(onsets);
   auto answers = project_places(steps, units, onsets);
   const bool are_known = !stored.lone_sources.empty() &&
                          trial_->subject().comm->all(show_lone_sources(answers, stored));

@@ -17,6 +17,9 @@ inline constexpr double kLeastUnit = 0x1p-64;
 /// See `Amplitudes::scales`.
 inline double unit_of_scale(std::uint8_t scale) { return std::exp2(2 * (scale - 128)); }
 
+/// With which a source is fired among others, so that two that change places show.
+inline double weight_of_source(std::size_t source) { return weight_of(scramble(source + 1)); }
+
 /// Those of `StepProjections::answers` and `lone_sources`, on every rank.
 struct StoredSums {
   std::span<const double> answers{};
@@ -42,12 +45,13 @@ class Amplitudes {
   [[nodiscard]] bool forces_anyway() const;
   /// For each source, 0 if it never fires, or else `128 + k`, where `4^k` is just over its peak.
   [[nodiscard]] std::vector<std::uint8_t> scales() const;
-  /// For each step, of its amplitudes and of where the sources act that fire first in it. Sources
-  /// differ in their units, so each is taken on its scale: that in `scales`, or else its own. If
-  /// there are none, as in a store of 0.3, all are 1.
-  /// The sources are not fired alone if each step's sum has all the digits of a store's.
-  [[nodiscard]] StepProjections mark(const LocalSteps& steps, std::span<const std::uint8_t> scales,
-                                     const StoredSums& stored = {}) const;
+  /// For each step, of its amplitudes and of where the group of sources acts that begins in it.
+  /// Sources differ in their units, so each is taken on its own scale.
+  [[nodiscard]] StepProjections mark(const LocalSteps& steps) const;
+  /// The same on a store's scales and in its groups. If it has no scales, as from 0.3, all are 1.
+  /// The sources are not fired alone if each step's sum has all the digits of the store's `sums`.
+  [[nodiscard]] StepProjections mark_as(const Identity& stored, const LocalSteps& steps,
+                                        const StoredSums& sums = {}) const;
   /// The amplitudes' part of `mark` on a store's `scales`. It takes no step, and lists them once.
   [[nodiscard]] static StepProjections mark_amplitudes(Trial& trial,
                                                        std::span<const std::uint8_t> scales);
@@ -61,6 +65,10 @@ class Amplitudes {
 
   [[nodiscard]] std::uint64_t digest(const LocalSteps& steps, double probe,
                                      std::span<const double> amplitudes) const;
+  /// `group` may move each source's onset to that of its group.
+  [[nodiscard]] StepProjections mark(
+      const LocalSteps& steps, std::span<const std::uint8_t> scales, const StoredSums& stored,
+      const std::function<void(std::vector<std::int64_t>& onsets)>& group) const;
   [[nodiscard]] std::vector<Projection> project_places(const LocalSteps& steps,
                                                        std::span<const double> units,
                                                        std::span<const std::int64_t> onsets) const;

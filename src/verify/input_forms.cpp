@@ -18,36 +18,18 @@ namespace {
 
 constexpr auto kSums = InputForm::kSums;
 
-/// Takes a rank's bytes from `offset` on, which are those from `place` on in an order.
-using Take = std::function<void(std::int64_t offset, std::int64_t place, std::int64_t length)>;
-using Walk = std::function<void(const Take&)>;
-
-template <class T, class Work>
-void for_each_value(std::span<const std::byte> bytes, const Work& work) {
-  for (std::size_t at = 0; at + sizeof(T) <= bytes.size(); at += sizeof(T)) {
-    T value;
-    std::memcpy(&value, &bytes[at], sizeof value);
-    work(value);
-  }
-}
-
 /// This rank's terms of a form, for one real type.
 struct RealSums {
-  enum Row : std::uint8_t { values, squares, roots, root_squares, rows };
-  std::array<double, rows * kSums> sums{};
+  std::array<double, kTerms * kSums> sums{};
 
   template <class T>
   void add(std::span<const std::byte> bytes, std::uint64_t place) {
     place /= sizeof(T);
     for_each_value<T>(bytes, [&](double value) {
-      value = without_marker(value);
-      const double weight = weight_of(scramble(place + 1));
-      const double root = std::sqrt(std::abs(value));
-      const auto i = place++ % kSums;
-      sums[values * kSums + i] += weight * value;
-      sums[squares * kSums + i] += value * value;
-      sums[roots * kSums + i] += weight * std::copysign(std::sqrt(root), value);
-      sums[root_squares * kSums + i] += root;
+      const InputTerms terms = terms_of(value, place);
+      for (std::size_t row = 0; row < kTerms; ++row)
+        sums[row * kSums + place % kSums] += terms[row];
+      ++place;
     });
   }
 
@@ -55,16 +37,16 @@ struct RealSums {
   // short list holds constants, each in a unit of its own.
   void finish(const comm::Communicator& comm, std::size_t count, double share, InputForm& form) {
     comm.start_all_reduce(std::span<double>(sums), MPI_SUM).wait();
-    const auto row = [&](Row one) { return std::span(sums).subspan(one * kSums, kSums); };
-    const double loudest = count > kSums ? std::sqrt(std::ranges::max(row(squares))) : 0;
+    const auto row = [&](InputTerm one) { return std::span(sums).subspan(one * kSums, kSums); };
+    const double loudest = count > kSums ? std::sqrt(std::ranges::max(row(kOfSquares))) : 0;
     const double terms = share * std::min(loudest, 1.0);
-    form.norms.push_back(std::sqrt(std::reduce(row(squares).begin(), row(squares).end())));
+    form.norms.push_back(std::sqrt(std::reduce(row(kOfSquares).begin(), row(kOfSquares).end())));
     for (std::size_t i = 0; i < std::min(count, kSums); ++i) {
-      form.sums.push_back(row(values)[i]);
-      form.slack.push_back(std::max(kInputShare * std::sqrt(row(squares)[i]), terms));
+      form.sums.push_back(row(kOfValues)[i]);
+      form.slack.push_back(std::max(kInputShare * std::sqrt(row(kOfSquares)[i]), terms));
       form.zero_slack.push_back(count > 4 * kSums ? 1e-13 * loudest : -1);
-      form.root_sums.push_back(row(roots)[i]);
-      form.root_slack.push_back(share * std::sqrt(row(root_squares)[i]));
+      form.root_sums.push_back(row(kOfRoots)[i]);
+      form.root_slack.push_back(share * std::sqrt(row(kOfRootSquares)[i]));
     }
   }
 };
@@ -96,22 +78,29 @@ std::uint64_t digest_of(const InputPart& values, const Walk& walk) {
 }
 
 /// Only the ranks that `count` add their values.
-InputForm take_form(const comm::Communicator& comm, const InputPart& values, InputForm form,
-                    const Walk& walk, bool counts) {
-  constexpr double kDoubleShare = 1e-11;
-  form.digest = comm.all_reduce(counts ? digest_of(values, walk) : 0, MPI_SUM);
-  const auto read_as = [&]<class T>(T /*type*/, double share) {
-    if (values.numbers != kNumbersOf<T> && values.numbers != Numbers::unknown) return;
+InputOrder order_of(const comm::Communicator& comm, const InputPart& values, InputForm form,
+                    Walk walk, bool counts) {
+  if (!counts) walk = [](const Take& /*take*/) {};
+  form.digest = comm.all_reduce(digest_of(values, walk), MPI_SUM);
+  return {std::move(form), std::move(walk)};
+}
+
+InputOrder order_of_copies(const comm::Communicator& comm, const InputPart& values,
+                           std::int64_t bytes) {
+  const Walk walk = [=](const Take& take) { take(0, 0, bytes); };
+  return order_of(comm, values, {InputForm::kCopies, bytes}, walk, comm.rank() == 0);
+}
+
+InputForm with_sums(const comm::Communicator& comm, const InputPart& values,
+                    const InputOrder& order) {
+  InputForm form = order.form;
+  for_each_real_type(values.numbers, [&]<class T>(T /*type*/, double share) {
     RealSums sums;
-    if (counts) {
-      walk([&](auto offset, auto place, auto length) {
-        sums.add<T>(values.bytes.subspan(offset, length), place);
-      });
-    }
+    order.walk([&](auto offset, auto place, auto length) {
+      sums.add<T>(values.bytes.subspan(offset, length), place);
+    });
     sums.finish(comm, form.bytes / sizeof(T), share, form);
-  };
-  read_as(float{}, kInputShare);
-  read_as(double{}, kDoubleShare);
+  });
   return form;
 }
 
@@ -144,8 +133,8 @@ Placement along(const Part& array, unsigned axes) {
   return placement;
 }
 
-std::optional<InputForm> form_on(const comm::Communicator& comm, const InputPart& values,
-                                 const Placement& placement) {
+std::optional<InputOrder> order_on(const comm::Communicator& comm, const InputPart& values,
+                                   const Placement& placement) {
   const Box& box = placement.box;
   const Index3 shape = placement.halo.around(box.extent);
   const bool has_nodes = volume(box.extent) > 0;
@@ -154,7 +143,7 @@ std::optional<InputForm> form_on(const comm::Communicator& comm, const InputPart
   if (each == 0 || each % size_of(values.numbers) != 0 ||
       comm.any(has_nodes && size != each * volume(shape)))
     return {};
-  const Walk walk = [&](const Take& take) {
+  const Walk walk = [=](const Take& take) {
     const Index3& grid = placement.grid;
     const Index3& skip = placement.halo.before;
     for (std::int64_t x = 0; has_nodes && x < box.extent[0]; ++x) {
@@ -166,23 +155,23 @@ std::optional<InputForm> form_on(const comm::Communicator& comm, const InputPart
     }
   };
   const bool is_one = size_of(values.numbers) > 1 ? each == size_of(values.numbers) : each <= 8;
-  const InputForm form =
-      take_form(comm, values,
-                {is_one ? InputForm::kByNode : InputForm::kMaybe, each * volume(placement.grid)},
-                walk, placement.is_first);
+  InputOrder order =
+      order_of(comm, values,
+               {is_one ? InputForm::kByNode : InputForm::kMaybe, each * volume(placement.grid)},
+               walk, placement.is_first);
   if (placement.copies > 1 && comm.all_reduce(placement.own_copies * digest_of(values, walk),
-                                              MPI_SUM) != placement.copies * form.digest)
+                                              MPI_SUM) != placement.copies * order.form.digest)
     return {};
-  return form;
+  return order;
 }
 
 /// The orders that follow the array's boxes. `before` of all `bytes` are on lower ranks.
-void add_forms_on(const comm::Communicator& comm, const InputPart& values, const Part& array,
-                  std::int64_t before, std::int64_t bytes, std::vector<InputForm>& forms) {
+void add_orders_on(const comm::Communicator& comm, const InputPart& values, const Part& array,
+                   std::int64_t before, std::int64_t bytes, std::vector<InputOrder>& orders) {
   const auto add = [&](const Placement& placement) {
-    auto form = form_on(comm, values, placement);
-    if (form) forms.push_back(std::move(*form));
-    return form.has_value();
+    auto order = order_on(comm, values, placement);
+    if (order) orders.push_back(std::move(*order));
+    return order.has_value();
   };
   if (comm.any(array.halo != Halo{}) && add({array.grid, array.box, array.halo})) return;
 
@@ -203,7 +192,7 @@ void add_forms_on(const comm::Communicator& comm, const InputPart& values, const
     if (split == 1U << axis || comm.any(std::ssize(values.bytes) % plane != 0)) continue;
     slab.box.origin[axis] = before / plane;
     slab.box.extent[axis] = std::ssize(values.bytes) / plane;
-    if (add(slab)) forms.back().order = InputForm::kMaybe;
+    if (add(slab)) orders.back().form.order = InputForm::kMaybe;
   }
 }
 
@@ -211,24 +200,31 @@ void add_forms_on(const comm::Communicator& comm, const InputPart& values, const
 
 InputForm take_copies_form(const comm::Communicator& comm, const InputPart& values,
                            std::int64_t bytes) {
-  const Walk walk = [=](const Take& take) { take(0, 0, bytes); };
-  return take_form(comm, values, {InputForm::kCopies, bytes}, walk, comm.rank() == 0);
+  return with_sums(comm, values, order_of_copies(comm, values, bytes));
 }
 
-std::vector<InputForm> take_forms(const comm::Communicator& comm, const InputPart& values,
+std::vector<InputOrder> orders_of(const comm::Communicator& comm, const InputPart& values,
                                   const Part* array) {
   const std::int64_t size = std::ssize(values.bytes);
   const auto sizes = comm.all_gather(size);
   const auto before = std::reduce(sizes.begin(), sizes.begin() + comm.rank());
   const auto bytes = std::reduce(sizes.begin(), sizes.end());
   const Walk by_rank = [=](const Take& take) { take(0, before, size); };
-  std::vector forms{take_form(comm, values, {InputForm::kByRank, bytes}, by_rank, true)};
+  std::vector orders{order_of(comm, values, {InputForm::kByRank, bytes}, by_rank, true)};
 
   const std::uint64_t own = base::checksum(values.bytes);
   std::array bits{own, ~own};
   comm.start_all_reduce(std::span<std::uint64_t>(bits), MPI_BOR).wait();
-  if (bits[0] == ~bits[1]) forms.push_back(take_copies_form(comm, values, size));
-  if (array != nullptr && bytes > 0) add_forms_on(comm, values, *array, before, bytes, forms);
+  if (bits[0] == ~bits[1]) orders.push_back(order_of_copies(comm, values, size));
+  if (array != nullptr && bytes > 0) add_orders_on(comm, values, *array, before, bytes, orders);
+  return orders;
+}
+
+std::vector<InputForm> take_forms(const comm::Communicator& comm, const InputPart& values,
+                                  const Part* array) {
+  std::vector<InputForm> forms;
+  for (const InputOrder& order : orders_of(comm, values, array))
+    forms.push_back(with_sums(comm, values, order));
   return forms;
 }
 

@@ -3,13 +3,17 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cfloat>
 #include <cmath>
 #include <cstdint>
+#include <cstring>
+#include <functional>
 #include <span>
 #include <vector>
 
 #include "record/input_summary.hpp"
+#include "record/nodes.hpp"
 #include "record/state.hpp"
 
 namespace sbx::run {
@@ -24,7 +28,46 @@ inline double without_marker(double value) {
   return std::isnan(value) ? 1e3 : std::asinh(std::clamp(value, -DBL_MAX, DBL_MAX));
 }
 
+/// What a value adds to the sums: itself and its fourth root, with a weight, and their squares.
+enum InputTerm : std::uint8_t { kOfValues, kOfSquares, kOfRoots, kOfRootSquares, kTerms };
+using InputTerms = std::array<double, kTerms>;
+inline InputTerms terms_of(double value, std::uint64_t place) {
+  value = without_marker(value);
+  const double weight = weight_of(scramble(place + 1));
+  const double root = std::sqrt(std::abs(value));
+  return {weight * value, value * value, weight * std::copysign(std::sqrt(root), value), root};
+}
+
+/// Calls `work(type, share)` for each real type that these may be, with the share of its round-off.
+template <class Work>
+void for_each_real_type(Numbers numbers, const Work& work) {
+  constexpr double kDoubleShare = 1e-11;
+  if (numbers == Numbers::float32 || numbers == Numbers::unknown) work(float{}, kInputShare);
+  if (numbers == Numbers::float64 || numbers == Numbers::unknown) work(double{}, kDoubleShare);
+}
+
+template <class T, class Work>
+void for_each_value(std::span<const std::byte> bytes, const Work& work) {
+  for (std::size_t at = 0; at + sizeof(T) <= bytes.size(); at += sizeof(T)) {
+    T value;
+    std::memcpy(&value, &bytes[at], sizeof value);
+    work(value);
+  }
+}
+
+/// Takes a rank's bytes from `offset` on, which are those from `place` on in an order.
+using Take = std::function<void(std::int64_t offset, std::int64_t place, std::int64_t length)>;
+using Walk = std::function<void(const Take&)>;
+
+struct InputOrder {
+  InputForm form;  ///< With no sums.
+  Walk walk;       ///< The ranks' together take each place once.
+};
+
 /// `array` is the protected one whose boxes the values may follow, or null.
+std::vector<InputOrder> orders_of(const comm::Communicator& comm, const InputPart& values,
+                                  const Part* array);
+/// One for each of those.
 std::vector<InputForm> take_forms(const comm::Communicator& comm, const InputPart& values,
                                   const Part* array);
 /// Of the first `bytes`, which are the same on every rank.

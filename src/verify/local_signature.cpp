@@ -25,6 +25,8 @@ std::uint64_t digest_of(const auto& values) {
   return base::checksum(std::as_bytes(std::span(values)));
 }
 
+}  // namespace
+
 std::uint64_t digest_of_own_boxes(State& state) {
   std::uint64_t digest = 0;
   for (std::size_t array = 0; array < state.size(); ++array) {
@@ -33,8 +35,6 @@ std::uint64_t digest_of_own_boxes(State& state) {
   }
   return digest;
 }
-
-}  // namespace
 
 std::uint64_t digest_of_boxes(const Subject& subject) {
   if (subject.boxes) return *subject.boxes;

@@ -9,6 +9,7 @@
 
 namespace sbx::run {
 
+std::uint64_t digest_of_own_boxes(State& state);
 /// Of the ranks' boxes, whichever rank has which. They trade boxes when a machine is lost.
 /// Collective.
 std::uint64_t digest_of_boxes(const Subject& subject);

@@ -18,6 +18,9 @@ inline constexpr double kLastDigit = 0x1p-24;
 /// A probe is also taken at this size, which rounds otherwise. The difference is the round-off.
 inline constexpr double kTwinSize = 0.7071;
 
+/// The share by which a thing that acts once may change, such as the initial state or a receiver.
+inline double harmless_once(double tolerance) { return tolerance / 10; }
+
 struct Mark {
   double value = 0;
   double round_off = 0;  ///< The most that rounding may have moved it.

@@ -109,6 +109,7 @@ class Tiling {
         for_each_line((*state_)[array], std::ssize(values), add_line);
       });
     }
+    std::erase_if(all, [](const auto& one) { return one.sums == std::array<double, N>{}; });
     return add_up(*comm_, portion_, all);
   }
 

@@ -12,6 +12,7 @@
 #include "base/serial.hpp"
 #include "comm/memo.hpp"
 #include "verify/input_forms.hpp"
+#include "verify/input_tiles.hpp"
 
 namespace sbx::run {
 namespace {
@@ -308,6 +309,36 @@ std::vector<std::int64_t> common_extents(const comm::Communicator& comm, const P
   return extents;
 }
 
+std::string text_of(Kind kind, const std::string& input) {
+  constexpr std::array kHow{"", "has another size or order, or slightly other values",
+                            "has other values on these ranks",
+                            "has changed as the size of the boxes has", "has other values"};
+  return fmt::format("the input {} {}", input, kHow.at(kind));
+}
+
+bool is_of(const TiledInput& tiled, const std::string& name, const InputColumn& column) {
+  return tiled.name == name && tiled.place == column.place && tiled.numbers == column.numbers;
+}
+
+bool has_form(const InputColumn& column, const InputForm& form) {
+  return std::ranges::any_of(column.forms, [&](const InputForm& one) {
+    return one.bytes == form.bytes && one.digest == form.digest;
+  });
+}
+
+/// The surest of those that hold on any boxes. An edit on one rank would take away one in which
+/// ranks share values, so that by rank follows it.
+std::vector<std::size_t> forms_to_tile(const InputColumn& column) {
+  for (const auto order : {InputForm::kByNode, InputForm::kCopies, InputForm::kMaybe}) {
+    const InputForm* form = form_of(&column, order);
+    if (form == nullptr) continue;
+    const std::size_t number = form - column.forms.data();
+    if (form->bytes == column.forms.front().bytes) return {number};
+    return {number, 0};
+  }
+  return {0};
+}
+
 /// Also those that a store does not keep.
 void for_each_field(InputSummaries& summaries, const auto& each) {
   each(summaries);
@@ -326,7 +357,7 @@ void for_each_field(InputSummaries& summaries, const auto& each) {
 PresentInputs::PresentInputs(const comm::Communicator& comm, State& state,
                              std::map<std::string, Reader> readers, bool is_declared,
                              std::int64_t last_step)
-    : comm_(&comm), readers_(std::move(readers)) {
+    : comm_(&comm), readers_(std::move(readers)), state_(&state) {
   const Part* array = largest_array(state);
   std::uint64_t digest = 0;
   const auto add = [&](const auto&... values) {
@@ -379,13 +410,79 @@ InputChange PresentInputs::change_since(const InputSummaries& stored,
   for (std::size_t i = 0; i < kinds.size(); ++i) {
     const InputSummary& input = summaries_.inputs[i];
     const auto kind = static_cast<Kind>(kinds[i]);
-    if (kind <= worst.kind) continue;
-    constexpr std::array kHow{"", "has another size or order, or slightly other values",
-                              "has other values on these ranks",
-                              "has changed as the size of the boxes has", "has other values"};
-    worst = {kind, fmt::format("the input {} {}", input.name, kHow.at(kind))};
+    if (kind > worst.kind) worst = {kind, text_of(kind, input.name)};
   }
   return worst;
+}
+
+// A form whose few sums are near the stored one's is taken to be in its order. On other boxes the
+// values may still lie in one of their own, and then they are the same ones.
+std::optional<Kind> PresentInputs::change_of_tiles(checkpoint::Checkpointer& checkpointer,
+                                                   const TiledInput& then,
+                                                   const InputColumn& column) const {
+  if (has_form(column, then.form)) return kNone;
+  Columns columns(readers_.at(then.name)());
+  const InputPart values = columns.values_of(column);
+  const auto orders = orders_of(*comm_, values, largest_array(*state_));
+  std::optional<Kind> least;
+  for (std::size_t i = 0; i < orders.size() && least != kNone; ++i) {
+    const InputForm& now = column.forms.at(i);
+    const auto [surer, order] = std::minmax(then.form.order, now.order);
+    if (now.bytes != then.form.bytes || (surer == InputForm::kByRank && order != surer) ||
+        comm_->any(change_of(then.form, now, column) == kCertain))
+      continue;
+    const InputTiles tiles(*comm_, values, orders[i]);
+    Kind kind = tiles.change_since(checkpointer, then);
+    if (then.boxes != summaries_.boxes) {
+      if (order == InputForm::kByRank || order == InputForm::kMaybe) kind = std::min(kind, kLikely);
+      if (tiles.digest() == then.values) kind = std::min(kind, kPossible);
+    }
+    least = std::min(least.value_or(kind), kind);
+  }
+  return least;
+}
+
+InputChange PresentInputs::change_in_tiles(checkpoint::Checkpointer& checkpointer,
+                                           const std::vector<TiledInput>& stored) const {
+  InputChange worst;
+  for (const InputSummary& input : summaries_.inputs) {
+    for (const InputColumn& column : input.columns) {
+      std::optional<Kind> kind;
+      for (const TiledInput& then : stored) {
+        if (!kind && is_of(then, input.name, column))
+          kind = change_of_tiles(checkpointer, then, column);
+      }
+      if (kind > worst.kind) worst = {kind.value(), text_of(kind.value(), input.name)};
+    }
+  }
+  return worst;
+}
+
+void PresentInputs::keep_tiles(checkpoint::Checkpointer& checkpointer,
+                               std::vector<TiledInput>& stored) const {
+  std::vector<TiledInput> all;
+  for (const InputSummary& input : summaries_.inputs) {
+    for (const InputColumn& column : input.columns) {
+      for (const std::size_t number : forms_to_tile(column)) {
+        const InputForm& form = column.forms[number];
+        const auto then = std::ranges::find_if(stored, [&](const TiledInput& one) {
+          return is_of(one, input.name, column) && one.form.digest == form.digest &&
+                 one.form.bytes == form.bytes &&
+                 (one.form.order == InputForm::kByRank) == (number == 0);
+        });
+        if (then != stored.end()) all.push_back(*then);
+        if (then != stored.end() || !needs_tiles(column, form)) continue;
+        Columns columns(readers_.at(input.name)());
+        const InputPart values = columns.values_of(column);
+        const InputTiles tiles(*comm_, values,
+                               orders_of(*comm_, values, largest_array(*state_)).at(number));
+        all.push_back(
+            {input.name, column.place, column.numbers, form, summaries_.boxes, tiles.digest()});
+        tiles.keep(checkpointer, all.back());
+      }
+    }
+  }
+  stored = std::move(all);
 }
 
 }  // namespace sbx::run

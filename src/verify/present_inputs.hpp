@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -40,10 +41,21 @@ class PresentInputs {
   /// The weightiest since a store was written, which holds `steps_done`.
   [[nodiscard]] InputChange change_since(const InputSummaries& stored,
                                          std::int64_t steps_done) const;
+  /// The same for what only the tiles of large inputs show. Equal bits need no communication.
+  [[nodiscard]] InputChange change_in_tiles(checkpoint::Checkpointer& checkpointer,
+                                            const std::vector<TiledInput>& stored) const;
+  /// Keeps those that the store lacks or has with other bits, and lists them all.
+  void keep_tiles(checkpoint::Checkpointer& checkpointer, std::vector<TiledInput>& stored) const;
 
  private:
+  /// None if no form of the column is in their order.
+  [[nodiscard]] std::optional<InputChange::Kind> change_of_tiles(
+      checkpoint::Checkpointer& checkpointer, const TiledInput& then,
+      const InputColumn& column) const;
+
   const comm::Communicator* comm_;
   std::map<std::string, Reader> readers_;
+  State* state_;
   InputSummaries summaries_;
 };
 

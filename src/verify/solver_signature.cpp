@@ -78,9 +78,6 @@ class Experiment {
         sizes_(sizes),
         tiling_(*subject.comm, *subject.state) {}
 
-  [[nodiscard]] Marks blank_start() const {
-    return {"sbx.identity.start", tiling_.portion(), recipe_->has_start ? 1 : 0};
-  }
   [[nodiscard]] Marks blank_answers() const {
     return {"sbx.identity.probes", tiling_.portion(), 2 * std::ssize(probes())};
   }
@@ -91,7 +88,6 @@ class Experiment {
     return (*subject_->state)[tiling_.array_of(tile)].item;
   }
 
-  [[nodiscard]] Marks mark_start() const;
   /// Digests of the step's answers and of the receivers' samples. They do not depend on the boxes,
   /// unless the step takes the lossy routes.
   [[nodiscard]] std::array<std::uint64_t, 2> take_bits(Trial& trial) const;
@@ -375,44 +371,7 @@ Marks Experiment::mark_receivers(std::span<const Heard> heard) const {
   return receivers;
 }
 
-// A tile's scale is how much it and its array vary, so a background hides nothing.
-Marks Experiment::mark_start() const {
-  State& state = *subject_->state;
-  subject_->initial->put_back();
-  // The tiles' owners are peers that a rank has no other reason to connect to.
-  bool is_zero = true;
-  for (std::size_t array = 0; array < state.size(); ++array) {
-    state.visit(array, [&](auto values) {
-      is_zero = is_zero && std::ranges::count(values, 0) == std::ssize(values);
-    });
-  }
-  if (subject_->comm->all_reduce(is_zero ? 1 : 0, MPI_MIN) > 0) return blank_start();
-  const auto tiles = tiling_.sum<4>([](std::size_t /*array*/) { return true; },
-                                    [](double value, double weight) {
-                                      return std::array{weight * value, value, value * value, 1.0};
-                                    });
-  const auto variation = [](const auto& sums) {
-    return sums[3] > 0 ? std::max(sums[2] - square(sums[1]) / sums[3], 0.0) : 0;
-  };
-  std::vector<double> means(state.size());
-  for (auto tile = tiling_.portion().first; const auto& sums : tiles) {
-    const auto array = tiling_.array_of(tile++);
-    means[array] += variation(sums) / static_cast<double>(tiling_.tiles_of(array));
-  }
-  subject_->comm->start_all_reduce(std::span(means), MPI_SUM).wait();
-
-  Marks marks = blank_start();
-  for (std::size_t i = 0; i < tiles.size(); ++i) {
-    const auto array = tiling_.array_of(tiling_.portion().first + static_cast<std::int64_t>(i));
-    const bool is_float = std::holds_alternative<Array<float>>(state[array].array);
-    const double round_off = kSigmas * (is_float ? 0x1p-23 : 0x1p-45) * std::sqrt(tiles[i][2]);
-    marks.put(i, 0, {tiles[i][0], round_off, std::sqrt(variation(tiles[i]) + means[array])});
-  }
-  return marks;
-}
-
-/// The initial state and a receiver act once, while a change of the step adds up over all steps.
-double harmless_once(const Subject& subject) { return subject.tolerance / 10; }
+/// A change of the step adds up over all steps.
 double harmless_in_each_step(const Subject& subject) {
   return subject.tolerance / 4 /
          static_cast<double>(std::max(subject.last_step, subject.budget_steps));
@@ -424,10 +383,8 @@ SolverSignature::SolverSignature(Trial& trial, Recipe recipe, std::vector<double
                                  bool for_a_store)
     : recipe_(std::move(recipe)), sizes_(std::move(sizes)) {
   const Subject& subject = trial.subject();
-  recipe_.has_start = recipe_.has_start && for_a_store && subject.initial != nullptr;
   recipe_.receivers = count_receivers(subject);
   const Experiment experiment(subject, recipe_, sizes_);
-  if (recipe_.has_start) start_ = experiment.mark_start();
   const auto take_bits = [&] {
     const auto bits = experiment.take_bits(trial);
     recipe_.step_bits = bits[0];
@@ -485,10 +442,9 @@ std::uint64_t SolverSignature::step_key() const {
 SolverSignature::SolverSignature(const Subject& subject, Recipe recipe, std::vector<double> sizes)
     : recipe_(std::move(recipe)), sizes_(std::move(sizes)), step_bits_(recipe_.step_bits) {
   const Experiment experiment(subject, recipe_, sizes_);
-  start_ = experiment.blank_start();
   answers_ = experiment.blank_answers();
   receivers_ = experiment.blank_receivers();
-  for (Marks* marks : {&start_, &answers_, &receivers_}) marks->recall(*subject.checkpointer);
+  for (Marks* marks : {&answers_, &receivers_}) marks->recall(*subject.checkpointer);
 }
 
 bool SolverSignature::is_finite(const Subject& subject) {
@@ -497,20 +453,13 @@ bool SolverSignature::is_finite(const Subject& subject) {
 }
 
 Recipe SolverSignature::keep(checkpoint::Checkpointer& checkpointer) {
-  for (Marks* marks : {&start_, &answers_, &receivers_}) marks->keep(checkpointer);
+  for (Marks* marks : {&answers_, &receivers_}) marks->keep(checkpointer);
   recipe_.is_kept = true;
   return recipe_;
 }
 
 std::string SolverSignature::compare(Trial& trial, const RouteBits& known) {
-  const Subject& subject = trial.subject();
-  if (recipe_.has_start && subject.initial != nullptr) {
-    const Experiment experiment(subject, recipe_, sizes_);
-    const Marks start = experiment.mark_start();
-    if (const auto tile = start_.departure(*subject.comm, start, harmless_once(subject)))
-      return fmt::format("its run began from another state (in {})", experiment.item_of(*tile));
-  }
-  return compare_answers(trial, count_receivers(subject) == recipe_.receivers, known);
+  return compare_answers(trial, count_receivers(trial.subject()) == recipe_.receivers, known);
 }
 
 std::string SolverSignature::compare_step(Trial& trial, const RouteBits& known) {
@@ -543,7 +492,8 @@ std::string SolverSignature::compare_answers(Trial& trial, bool with_receivers,
   if (const auto tile = answers_.departure(*subject.comm, answers, harmless_in_each_step(subject)))
     return fmt::format("{} (in {})", kOtherAnswer, experiment.item_of(*tile));
   if (with_receivers) {
-    if (const auto moved = receivers_.departure(*subject.comm, receivers, harmless_once(subject)))
+    if (const auto moved =
+            receivers_.departure(*subject.comm, receivers, harmless_once(subject.tolerance)))
       return fmt::format("{} (number {})", kOtherSamples, *moved);
   }
   step_bits_ = step_bits;

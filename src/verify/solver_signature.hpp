@@ -16,8 +16,7 @@ namespace sbx::run {
 /// Every call is collective.
 class SolverSignature {
  public:
-  /// Takes the experiment for the first time. Only one that is `for_a_store` has the initial state
-  /// and the receivers.
+  /// Takes the experiment for the first time. Only one that is `for_a_store` has the receivers.
   SolverSignature(Trial& trial, Recipe recipe, std::vector<double> sizes, bool for_a_store);
   /// That which the store has.
   SolverSignature(const Subject& subject, Recipe recipe, std::vector<double> sizes);
@@ -25,7 +24,7 @@ class SolverSignature {
   /// Returns the recipe with the results that the record must hold.
   [[nodiscard]] Recipe keep(checkpoint::Checkpointer& checkpointer);
 
-  /// What differs in the initial state, the step or the receivers, or nothing. If `known` has a
+  /// What differs in the step or the receivers, or nothing. If `known` has a
   /// layout, that must be the present one. Its bits then spare the step by whole blocks.
   [[nodiscard]] std::string compare(Trial& trial, const RouteBits& known);
   /// The same for the step alone.
@@ -48,7 +47,6 @@ class SolverSignature {
 
   Recipe recipe_;
   std::vector<double> sizes_;
-  Marks start_;
   Marks answers_;
   Marks receivers_;
   std::uint64_t step_bits_ = 0;  ///< The last that were found to be the same step's.

@@ -170,8 +170,16 @@ class StepAnalysis {
     return !stored.hears_all_sends && local_.has_heard_more();
   }
 
+  static bool has_other_groups(const Identity& stored, const Firings& own) {
+    return stored.firings ? *stored.firings != own : own.first_onsets != own.last_onsets;
+  }
+
   void look_at_amplitudes() {
-    const Amplitudes amplitudes(*trial_);
+    SourceSums& sums = signature_.source_sums;
+    const Amplitudes amplitudes(*trial_, [&](std::int64_t n, std::span<const double> values) {
+      if (n == 0) sums = {*trial_->subject().comm, std::ssize(values)};
+      sums.add(n, values);
+    });
     note_levels(amplitudes.projections(), 0);
     climb_ladder(true);
     // That step also comes before any local one, since a source may keep what it first receives.
@@ -194,11 +202,12 @@ class StepAnalysis {
       signature_.scales = amplitudes.scales();
       auto& marks = signature_.of_amplitudes;
       trial_->stage(
-          "sources' marks", [&] { marks = amplitudes.mark(local_, signature_.scales); }, marks);
+          "sources' marks", [&] { marks = amplitudes.mark(local_); }, marks);
       const Identity* stored = plan_->stored;
       if (stored != nullptr && stored->by_amplitudes &&
-          (stored->scales != signature_.scales || has_missed_sources(*stored))) {
-        signature_.as_stored = amplitudes.mark(local_.as_for(*stored), stored->scales);
+          (stored->scales != signature_.scales || has_missed_sources(*stored) ||
+           has_other_groups(*stored, marks.value().firings))) {
+        signature_.as_stored = amplitudes.mark_as(*stored, local_.as_for(*stored));
       }
     });
   }

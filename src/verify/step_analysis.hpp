@@ -9,6 +9,7 @@
 
 #include "record/findings.hpp"
 #include "verify/output_pattern.hpp"
+#include "verify/source_sums.hpp"
 #include "verify/sweep_log.hpp"
 #include "verify/tiles.hpp"
 #include "verify/trial.hpp"
@@ -47,6 +48,10 @@ struct Signature {
   /// Each step's amplitudes, and where the ones that fire first in it act.
   std::optional<StepProjections> of_amplitudes{};
   std::vector<std::uint8_t> scales{};
+  /// These three are for `mark_sources`. The tiles are this rank's.
+  SourceSums source_sums{};
+  SourceMarks source_marks{};
+  std::vector<double> source_tiles{};
   /// Either of those as the store has it, if that is with other scales or by other steps.
   std::optional<StepProjections> as_stored{};
   /// The share by which round-off may move what a step makes of its source.

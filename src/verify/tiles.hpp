@@ -8,6 +8,7 @@
 #include <tuple>
 #include <vector>
 
+#include "record/findings.hpp"
 #include "verify/portions.hpp"
 
 namespace sbx::run {
@@ -31,7 +32,7 @@ struct Projection {
 
 /// What one source alone makes of a state at rest.
 struct LoneSource {
-  std::int64_t onset = 0;  ///< The step in which it first fires.
+  std::int64_t onset = 0;  ///< The step in which its group first fires.
   Projection answer{};
   static auto fields(auto& s) { return std::tie(s.onset, s.answer); }
 };
@@ -40,9 +41,10 @@ struct LoneSource {
 struct StepProjections {
   std::vector<Projection> sources{};
   std::vector<Projection> answers{};
-  /// The first of the sources that share their onset with another, in the order of their onsets.
+  /// The first of the sources that share their group with another, in the order of the groups.
   std::vector<LoneSource> lone_sources{};
-  static auto fields(auto& s) { return std::tie(s.sources, s.answers, s.lone_sources); }
+  Firings firings{};  ///< A group's answer is that of its first onset.
+  static auto fields(auto& s) { return std::tie(s.sources, s.answers, s.lone_sources, s.firings); }
 };
 
 /// Collective. Sums each of them over the ranks.

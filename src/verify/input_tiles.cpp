@@ -1,0 +1,105 @@
+#include "verify/input_tiles.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "base/checksum.hpp"
+
+namespace sbx::run {
+namespace {
+
+constexpr std::int64_t kValues = Tiling::kNodes;
+/// The worst of 1e8 tiles has about twice the round-off of the worst of a form's sums.
+constexpr double kLuck = 2;
+
+Field<double> row_of(const TiledInput& input, std::size_t value_bytes, const Portion& portion,
+                     std::vector<double>& numbers) {
+  const std::string key = fmt::format("{} {} {} {} {}", input.name, input.place, input.numbers,
+                                      value_bytes, input.form.order == InputForm::kByRank);
+  const auto digest = base::checksum(std::as_bytes(std::span(key)));
+  return kept_row(fmt::format("sbx.identity.input.{:016x}", digest), numbers, 2 * portion.first,
+                  2 * portion.total);
+}
+
+}  // namespace
+
+bool needs_tiles(const InputColumn& column, const InputForm& form) {
+  constexpr std::int64_t kFewestTiles = 64;
+  const auto value_bytes = Numbers{column.numbers} == Numbers::float64 ? 8 : 4;
+  return !form.sums.empty() && form.bytes > value_bytes * kValues * kFewestTiles;
+}
+
+InputTiles::InputTiles(const comm::Communicator& comm, const InputPart& values,
+                       const InputOrder& order)
+    : comm_(&comm) {
+  for_each_real_type(values.numbers, [&]<class T>(T /*type*/, double share) {
+    constexpr std::int64_t kBytes = kValues * sizeof(T);
+    const Portion portion(comm, (order.form.bytes + kBytes - 1) / kBytes);
+    std::vector<Contribution<kTerms>> all;
+    const Take take = [&](std::int64_t offset, std::int64_t place, std::int64_t length) {
+      place /= sizeof(T);
+      for_each_value<T>(values.bytes.subspan(offset, length), [&](double value) {
+        if (all.empty() || all.back().thing != place / kValues) all.push_back({place / kValues});
+        auto& sums = all.back().sums;
+        std::ranges::transform(sums, terms_of(value, place++), sums.begin(), std::plus{});
+        digest_ += scramble(std::bit_cast<std::uint64_t>(value));
+      });
+    };
+    if (order.form.order == InputForm::kCopies) {
+      const std::int64_t first = std::min(portion.first * kBytes, order.form.bytes);
+      take(first, first, std::min(portion.count * kBytes, order.form.bytes - first));
+    } else {
+      order.walk(take);
+    }
+    readings_.push_back({sizeof(T), share, portion, add_up(comm, portion, all)});
+  });
+  digest_ = comm.all_reduce(digest_, MPI_SUM);
+}
+
+void InputTiles::keep(checkpoint::Checkpointer& checkpointer, const TiledInput& as) const {
+  for (const Reading& reading : readings_) {
+    std::vector<double> numbers;
+    for (const InputTerms& tile : reading.tiles)
+      numbers.insert(numbers.end(), {tile[kOfValues], tile[kOfRoots]});
+    checkpointer.keep(row_of(as, reading.value_bytes, reading.portion, numbers));
+  }
+}
+
+// Bytes of unknown type have changed only as much as both readings say.
+InputChange::Kind InputTiles::change_since(checkpoint::Checkpointer& checkpointer,
+                                           const TiledInput& stored) const {
+  InputChange::Kind least = InputChange::kCertain;
+  for (const Reading& reading : readings_) {
+    std::vector<double> then(2 * reading.tiles.size());
+    checkpointer.recall(row_of(stored, reading.value_bytes, reading.portion, then));
+    least = std::min(least, change_of(reading, then));
+  }
+  return least;
+}
+
+// The slacks are those of a form. But a quiet tile may have the round-off of the rest, as after a
+// transform, so each counts with the mean tile.
+InputChange::Kind InputTiles::change_of(const Reading& now, const std::vector<double>& then) const {
+  InputTerms mean{};
+  for (const InputTerms& tile : now.tiles) {
+    for (const InputTerm term : {kOfSquares, kOfRootSquares})
+      mean[term] += tile[term] / static_cast<double>(now.portion.total);
+  }
+  comm_->start_all_reduce(std::span<double>(mean), MPI_SUM).wait();
+  int worst = InputChange::kNone;
+  for (std::size_t i = 0; i < now.tiles.size(); ++i) {
+    const InputTerms& tile = now.tiles[i];
+    const double norm = kLuck * std::sqrt(tile[kOfSquares] + mean[kOfSquares]);
+    const double root_norm = kLuck * std::sqrt(tile[kOfRootSquares] + mean[kOfRootSquares]);
+    const double change = std::abs(tile[kOfValues] - then[2 * i]);
+    if (!(change <= kInputShare * norm)) worst = InputChange::kCertain;
+    if (std::abs(tile[kOfRoots] - then[2 * i + 1]) > now.share * root_norm && change > 1e-13 * norm)
+      worst = std::max<int>(worst, InputChange::kPossible);
+  }
+  return static_cast<InputChange::Kind>(comm_->all_reduce(worst, MPI_MAX));
+}
+
+}  // namespace sbx::run

@@ -1,0 +1,128 @@
+"""One changed cell or source shows however many there are, and round-off in all of them passes."""
+from pathlib import Path
+
+import pytest
+
+from tests.run.starts import check
+from tests.support.mpirun import needs_open_mpi
+
+pytestmark = needs_open_mpi
+
+# `start` solves on the first `ranks` of two, and gives the refusal. `rounded` moves last digits.
+GRID = """
+    grid = SHAPE
+    def rounded(values):
+        up = np.random.default_rng(1).random(values.shape) < 0.5
+        return np.where(up & (values != 0), np.nextafter(values, 2 * values), values)
+    def start(solve, folder, last, *given, ranks=2, **options):
+        team = comm.Split(comm.rank < ranks)
+        rows = slice(comm.rank * grid[0] // ranks, (comm.rank + 1) * grid[0] // ranks)
+        def begin():
+            with sbx.Run(team, steps=4000, checkpoint_folder=folder, progress=False,
+                         checkpoint_copies=1, compress="off", **options) as run:
+                solve(run, rows, (grid, ((rows.start, 0, 0), (rows.stop - rows.start, *grid[1:]))),
+                      last, *given)
+        return comm.bcast(refusal(begin) if comm.rank < ranks else None).replace("no refusal", "")
+    os.environ["SBX_MACHINE"] = "m"
+    sbx.join_job(comm, teams="independent")
+    del os.environ["SBX_STORE"]"""
+
+
+def test_a_pulse_on_a_background_shows_with_no_test_steps(tmp_path: Path) -> None:
+    check(GRID.replace("SHAPE", "64, 64, 64") + """
+    def solve(run, rows, where, last, first):
+        p = first[rows].copy()
+        run.protect_field("p", p, *where)
+        run.no_inputs()
+        run.no_test_steps()
+        run.solve(lambda n: np.add(p, 1, out=p), last_step=last)
+    first = np.full(grid, 1e5)
+    first[40, 3, 3] += 10
+    assert not start(solve, "out", 2, first)
+    for last, ranks in (3, 2), (4, 1):
+        assert "another state" in start(solve, "out", last, np.roll(first, 1, 2), ranks=ranks)
+        assert not start(solve, "out", last, rounded(first), ranks=ranks)""", tmp_path)
+
+
+@pytest.mark.parametrize("layout", ["model[rows]", "model", "model[rows].view('V4')",
+                                    "np.pad(model[rows], 1)"])
+def test_a_cell_of_a_large_input_shows(layout: str, tmp_path: Path) -> None:
+    check(GRID.replace("SHAPE", "256, 256, 256") + """
+    def solve(run, rows, where, last, model):
+        w, own = np.zeros(model[rows].shape, "f4"), LAYOUT
+        run.protect_field("w", w, *where)
+        run.input("model", own)
+        run.no_test_steps()
+        run.solve(lambda n: None, last_step=last)
+    model = np.full(grid, 0.3, "f4")
+    edited = model.copy()
+    edited[200, 5, 8] *= 1.0006
+    named = dict(checkpoint_fingerprint="shot")
+    assert not start(solve, "out", 1, model, **named)
+    assert "the input model has other values" in start(solve, "out", 2, edited, **named)
+    if "pad" not in "LAYOUT":
+        assert "the input model has other" in start(solve, "out", 2, edited, ranks=1, **named)
+    assert not start(solve, "out", 2, rounded(model), ranks=1, **named)
+    os.environ["SBX_ACCEPT_CHANGED_INPUTS"] = "1"
+    assert not start(solve, "out", 2, edited, ranks=1, **named)
+    del os.environ["SBX_ACCEPT_CHANGED_INPUTS"]
+    assert not start(solve, "out", 3, edited, ranks=1, **named)""".replace("LAYOUT", layout),
+          tmp_path)
+
+
+# Each node but those of the last plane has a source. `gains` act within the step.
+SOURCES = GRID.replace("SHAPE", "64, 64, 64") + """
+    nodes, calls = np.arange(63 * 4096), []
+    ones = np.ones(len(nodes), "f4")
+    def solve(run, rows, where, last, nodes=nodes, strengths=ones, gains=ones, onsets=0 * nodes):
+        w = np.zeros(where[1][1])
+        mine = np.flatnonzero((nodes >= rows.start * 4096) & (nodes < rows.stop * 4096))
+        def advance(amplitudes):
+            calls.append(1)
+            w[...] = np.roll(w, 1, 2)
+            w.flat[nodes[mine] - rows.start * 4096] += gains[mine] * amplitudes[mine]
+        sources = lambda n: strengths.astype(float) * ((n >= onsets) & (n < onsets + 4))
+        solver = dict(step=lambda n: advance(sources(n))) if "step" in words else dict(
+            advance=advance, sources=sources)
+        run.protect_field("w", w, *where)
+        run.solve(**solver, energy=lambda: float(np.sum(w * w)), last_step=last)
+    def changed(values, place, value):
+        values = values.copy()
+        values[place] = value
+        return values"""
+
+
+@pytest.mark.parametrize("form", ["advance", "step"])
+def test_a_faint_source_among_many_shows(form: str, tmp_path: Path) -> None:
+    check(SOURCES + """
+    moved = changed(nodes, 20000, 260000)
+    gains = changed(ones, 20000, 1.2e-3 if "step" in words else 3e-4)
+    assert not start(solve, "gain", 10, nodes, ones, gains)
+    for last, ranks in (11, 2), (12, 1):
+        assert "has moved" in start(solve, "gain", last, moved, ones, gains, ranks=ranks)
+        assert not start(solve, "gain", last, nodes, rounded(ones), rounded(gains), ranks=ranks)
+    if "advance" in words:
+        strengths = changed(ones, 20000, 2e-5)
+        assert not start(solve, "strength", 10, nodes, strengths)
+        assert "has moved" in start(solve, "strength", 11, moved, strengths)
+        said = start(solve, "strength", 11, nodes, changed(strengths, 777, 1.0001))
+        assert "source 777" in said, said
+        assert not start(solve, "strength", 11, nodes, rounded(strengths))""", tmp_path, form)
+
+
+def test_sources_that_begin_in_turn_take_few_test_steps(tmp_path: Path) -> None:
+    check(SOURCES.replace("last_step=last)", """last_step=800,
+                  after_step=lambda n: n == last and run.end_here("for_now"))""").replace(
+        "        run.solve(", "        run.no_inputs()\n        run.solve(") + """
+    nodes, onsets = nodes[::320][:790], np.arange(790)
+    def resume(last, nodes, onsets=onsets):
+        return start(solve, "out", last, nodes, ones[:790], ones[:790], onsets)
+    assert not resume(100, nodes)
+    assert len(calls) < 100 + 250, len(calls)
+    assert "has moved" in resume(110, changed(nodes, 70, 1))
+    assert not resume(110, changed(nodes, 500, 1), changed(onsets, 120, 130))
+    # This one is fired in one group with some that have begun.
+    assert "SBX_ACCEPT_CHANGED_INPUTS" in resume(111, changed(nodes, 115, 1))
+    os.environ["SBX_ACCEPT_CHANGED_INPUTS"] = "1"
+    assert "has moved" in resume(111, changed(nodes, 70, 1))
+    assert not resume(111, changed(nodes, 115, 1))""", tmp_path)

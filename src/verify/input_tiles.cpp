@@ -75,7 +75,11 @@ InputChange::Kind InputTiles::change_since(checkpoint::Checkpointer& checkpointe
   for (const Reading& reading : readings_) {
     std::vector<double> then(2 * reading.tiles.size());
     checkpointer.recall(row_of(stored, reading.value_bytes, reading.portion, then));
-    least = std::min(least, change_of(reading, then));
+    InputChange::Kind kind = change_of(reading, then);
+    // The low half of what is read as a double may be a number of its own.
+    if (&reading != &readings_.front() && kind == InputChange::kPossible)
+      kind = InputChange::kLikely;
+    least = std::min(least, kind);
   }
   return least;
 }

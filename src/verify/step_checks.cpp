@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <utility>
 
@@ -74,10 +75,11 @@ void StepChecks::take_source(Sketch source) {
   samples_of_source_ = sketch_of_samples(trial_->subject(), count_receivers(trial_->subject()));
 }
 
-Sketch StepChecks::take_typical_answer() {
+Sketch StepChecks::take_typical_answer(Rung* rung) {
   load_probe(identity_->amplitude);
   trial_->step(identity_->typical_step);
   Sketch answer = 1 / identity_->amplitude * (state_->sketch() - source_);
+  if (rung != nullptr) local_bends_.value().measure(*rung);
   open_passed_stages();
   take_samples();
   typical_answer_ = take_tiles(identity_->typical_step);
@@ -134,7 +136,7 @@ Sketch StepChecks::replay_and_find_constants() {
 }
 
 // Sums may be taken in any order, and a quiet array then holds the round-off of a loud one.
-void StepChecks::require_replay(const Sketch& departure) const {
+void StepChecks::require_same_sketch(const Sketch& departure) const {
   std::vector<double> sizes(departure.arrays());
   for (std::size_t i = 0; i < sizes.size(); ++i)
     sizes[i] = findings_->shares[i] > 0 ? departure.size(i) : 0;
@@ -145,15 +147,34 @@ void StepChecks::require_replay(const Sketch& departure) const {
   }
 }
 
+// A few nodes that depart are lost in the norm of a large grid. Most solvers repeat every bit.
+void StepChecks::require_replay(const Sketch& departure) {
+  constexpr double kWorstOverTypical = 4;
+  require_same_sketch(departure);
+  if (departure.is_zero()) return;
+  change(true);
+  std::vector<double> sizes = state_->largest();
+  const StateCopy first = trial_->copy_state();
+  change(true);
+  first.add_to_state(-1);
+  const std::vector<double> apart = state_->largest();
+  for (std::size_t i = 0; i < sizes.size(); ++i)
+    sizes[i] = findings_->shares[i] > 0 ? std::max(sizes[i], start_largest_[i]) : 0;
+  const double loudest = amplitude_of(sizes) * round_off_share(trial_->subject().precision);
+  for (std::size_t i = 0; i < sizes.size(); ++i) {
+    const double most = kReplayShare * sizes[i] + loudest * identity_->sizes[i];
+    if (sizes[i] > 0 && apart[i] > kWorstOverTypical * most) refuse_hidden_state();
+  }
+}
+
 // The noise is sized by what a step leaves, so that no source drowns it.
 void StepChecks::require_replay_of_noise() {
   change(false);
   std::vector<double> sizes = state_->largest();
   for (double& size : sizes) size = std::isfinite(size) ? size : 0;
   const std::vector<double> own = std::exchange(start_largest_, std::move(sizes));
-  const Sketch departure = change(true) - change(true);
+  require_replay(change(true) - change(true));
   start_largest_ = own;
-  require_replay(departure);
 }
 
 // Arrays differ in their units. With the same energy in each, none hides in another's round-off.
@@ -275,6 +296,7 @@ double StepChecks::amplitude_of_source(const Sketch& sketch, bool spread_out) co
 
 void StepChecks::choose_amplitudes(bool sources_are_known) {
   take_source(trial_->source(identity_->typical_step));
+  local_bends_.emplace(*trial_, *identity_, !source_.is_zero());
   const auto n = findings_->loudest_step;
   const Sketch loudest_source = n == identity_->typical_step ? source_ : trial_->source(n);
   const double loudest = amplitude_of_source(loudest_source);
@@ -294,7 +316,7 @@ void StepChecks::choose_amplitudes(bool sources_are_known) {
 
 // A state of rest shows whatever the solver remembers of louder ones, and a clock of its own.
 void StepChecks::require_same_source() {
-  require_replay(source_ - trial_->source(identity_->typical_step));
+  require_same_sketch(source_ - trial_->source(identity_->typical_step));
 }
 
 // A source may be far louder in an array with no energy than in the others, and so lift the lowest
@@ -329,19 +351,19 @@ bool StepChecks::bends_under(double lowest, const Sketch& answer) {
 
 // Repeated rungs may be compressed, if all that they send is linear in the state. That can only
 // raise their residual, which then brings the exact test.
-Sketch StepChecks::answer_on_rung(double amplitude, std::initializer_list<std::uint64_t> seeds,
-                                  bool by_short_route) {
+Sketch StepChecks::answer_on_rung(Rung& rung, bool by_short_route) {
   Sketch response;
   const auto take = [&] {
-    response =
-        trial_->response(source_, identity_->typical_step, identity_->sizes, amplitude, seeds);
+    response = trial_->response(source_, identity_->typical_step, identity_->sizes, rung.amplitude,
+                                rung.seeds);
+    local_bends_.value().measure(rung);
   };
   exchange::Exchanger& exchanger = trial_->exchanger();
   const bool may_compress = exchanger.takes_lossy_routes() && trial_->may_be_rough() &&
                             identity_->keeps_no_exchange && identity_->local.exchanges > 0;
   exchanger.coarsen(may_compress ? 64 * trial_->subject().precision : 0);
   trial_->stage(
-      fmt::format("rung {}", amplitude), [&] { trial_->by_short_route(by_short_route, take); },
+      fmt::format("rung {}", rung.amplitude), [&] { trial_->by_short_route(by_short_route, take); },
       response);
   exchanger.coarsen(0);
   return response;
@@ -360,22 +382,29 @@ bool StepChecks::climb_ladder(bool sources_are_known) {
     return power_of_two_above(
         known ? std::clamp(over_own * own_amplitude_, least, std::max(most, least)) : even);
   };
-  const Sketch lowest = take_typical_answer();
+  Rung bottom{least, {1}};
+  const Sketch lowest = take_typical_answer(&bottom);
   const double first_rung = -between(0.5, 0x1p7);
   const bool is_bent = bends_under(least, lowest);
   const auto holds = [&](bool by_short_route) {
     top_rung_ = -first_rung;
     if (is_bent) return false;
-    const Sketch first = answer_on_rung(first_rung, {1}, by_short_route);
-    if (!is_round_off(first - lowest)) return false;
+    std::array rungs{bottom, Rung{first_rung, {1}}, Rung{between(0.75, 0x1p14), {2}},
+                     Rung{most, {1, 2}}};
+    const auto bends_locally = [&](std::size_t begin, std::size_t count) {
+      return local_bends_.value().finds_one(std::span(rungs).subspan(begin, count),
+                                            [this](std::size_t array) { return matters(array); });
+    };
+    const Sketch first = answer_on_rung(rungs[1], by_short_route);
+    if (!is_round_off(first - lowest) || bends_locally(0, 2)) return false;
     top_rung_ = most;
-    const Sketch both = first + answer_on_rung(between(0.75, 0x1p14), {2}, by_short_route);
-    const Sketch residual = both - answer_on_rung(most, {1, 2}, by_short_route);
+    const Sketch both = first + answer_on_rung(rungs[2], by_short_route);
+    const Sketch residual = both - answer_on_rung(rungs[3], by_short_route);
     const double round_off = energy_of(residual) / 4;  // Two probes, and their sum.
     note_round_off(round_off);
     // The lowest rung shows an exact route that rounds more, past the scatter of two sketches.
     if (by_short_route && energy_of(first - lowest) / 2 > 2 * round_off) return false;
-    return is_round_off(residual);
+    return is_round_off(residual) && !bends_locally(1, 3);
   };
   // Only the exact route can show that the step is not linear.
   const bool linear = (trial_->has_short_route() && holds(true)) || holds(false);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "record/findings.hpp"
+#include "verify/local_bends.hpp"
 #include "verify/tiles.hpp"
 #include "verify/trial.hpp"
 
@@ -78,8 +79,7 @@ class StepChecks {
   /// Whether there is such a rung, and the step's answer there is not that on the `lowest`.
   bool bends_under(double lowest, const Sketch& answer);
   /// Less the source, and per unit of the probe.
-  Sketch answer_on_rung(double amplitude, std::initializer_list<std::uint64_t> seeds,
-                        bool by_short_route);
+  Sketch answer_on_rung(Rung& rung, bool by_short_route);
   void load_start();
   /// While the arrays hold the typical step's answer to a probe.
   void open_passed_stages();
@@ -91,7 +91,9 @@ class StepChecks {
   Sketch change(bool with_noise);
   /// Returns the difference of two results of one step.
   Sketch replay_and_find_constants();
-  void require_replay(const Sketch& departure) const;
+  void require_replay(const Sketch& departure);
+  /// The same without the values one by one, which take two more steps if any differs.
+  void require_same_sketch(const Sketch& departure) const;
   void require_same_source();
   void weigh_arrays();
   void size_arrays_without_energy();
@@ -107,7 +109,7 @@ class StepChecks {
   /// Of the state that the typical step has just made of one at rest.
   void take_source(Sketch source);
   /// After that. It gives the samples too, and returns the answer per unit of the probe.
-  Sketch take_typical_answer();
+  Sketch take_typical_answer(Rung* rung = nullptr);
   [[nodiscard]] double probe_squares(std::size_t array) const;
   [[nodiscard]] double energy_of(const Sketch& noise) const;
   /// Given what a step's rounding adds to the probe's.
@@ -125,6 +127,7 @@ class StepChecks {
   Sketch samples_of_source_;
   std::optional<Sketch> samples_;
   std::optional<Tiles> typical_answer_;
+  std::optional<LocalBends> local_bends_;
   double top_rung_ = 0;
   double own_amplitude_ = 0;  ///< Of a step's sources, or a little under the start's.
 };

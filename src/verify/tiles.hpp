@@ -61,7 +61,8 @@ class Tiles {
   void subtract(const Tiles& other);
   [[nodiscard]] std::int64_t total() const { return tiling_.portion().total; }
   [[nodiscard]] std::int64_t first() const { return tiling_.portion().first; }
-  /// This rank's.
+  /// These two are this rank's.
+  [[nodiscard]] const std::vector<Projection>& projections() const { return projections_; }
   [[nodiscard]] std::vector<double> sums() const;
   /// Collective. Of all tiles, with a weight for each array.
   [[nodiscard]] Projection projection(std::span<const double> weights) const;

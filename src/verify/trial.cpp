@@ -253,7 +253,7 @@ void Trial::run_through(std::int64_t n) {
 }
 
 Sketch Trial::response(const Sketch& source, std::int64_t n, std::span<const double> sizes,
-                       double amplitude, std::initializer_list<std::uint64_t> seeds) {
+                       double amplitude, const std::vector<std::uint64_t>& seeds) {
   load_rest();
   for (const auto seed : seeds) add_probe(sizes, amplitude, seed);
   step(n);

@@ -156,7 +156,7 @@ class Trial {
   [[nodiscard]] bool has_dear_exact_route() const;
   /// What it makes of a probe, less `source`, and per unit of amplitude.
   Sketch response(const Sketch& source, std::int64_t n, std::span<const double> sizes,
-                  double amplitude, std::initializer_list<std::uint64_t> seeds = {1});
+                  double amplitude, const std::vector<std::uint64_t>& seeds = {1});
 
   /// The name of protected bytes that a step has changed, if any. They were put back.
   [[nodiscard]] const std::string& changed_bytes();

@@ -56,7 +56,7 @@ def test_a_cell_of_a_large_input_shows(layout: str, tmp_path: Path) -> None:
         run.solve(lambda n: None, last_step=last)
     model = np.full(grid, 0.3, "f4")
     edited = model.copy()
-    edited[200, 5, 8] *= 1.0006
+    edited[200, 5, 9] *= 1.0006
     named = dict(checkpoint_fingerprint="shot")
     assert not start(solve, "out", 1, model, **named)
     assert "the input model has other values" in start(solve, "out", 2, edited, **named)
@@ -126,3 +126,38 @@ def test_sources_that_begin_in_turn_take_few_test_steps(tmp_path: Path) -> None:
     os.environ["SBX_ACCEPT_CHANGED_INPUTS"] = "1"
     assert "has moved" in resume(111, changed(nodes, 70, 1))
     assert not resume(111, changed(nodes, 115, 1))""", tmp_path)
+
+
+# Strings with a site of 64 nodes, which takes that `term` in each step.
+SITE = GRID.replace("SHAPE", "1024, 1, 1024") + """
+    def solve(run, rows, where, last, term, kind="f4", first=0):
+        w = np.full(where[1][1], first, kind)
+        site, hidden = w[4:4 + (rows.start == 0), 0, 10:74], np.zeros(1, kind)
+        def advance(amplitudes):
+            w[...] = np.roll(w, 1, 2)
+            w[4:4 + (rows.start == 0), 0, 0] += amplitudes[0]
+            site[...] -= term(site, hidden)
+        run.protect_field("w", w, *where)
+        first and run.no_inputs()
+        run.solve(advance=advance, sources=lambda n: [1.0 if n < 9 else 1e-5], last_step=last,
+                  energy=lambda: float(np.sum(w * w, dtype=float)))"""
+
+
+def test_a_small_site_that_is_not_linear_shows(tmp_path: Path) -> None:
+    check(SITE + """
+    for most in 1e-6, 1e3:
+        term = lambda site, _: np.clip(4e-4 * site, -most, most)
+        assert not start(solve, f"bent{most}", 40, term)
+        assert "is not linear" in start(solve, f"bent{most}", 41, term)
+    for last in 40, 41:
+        assert not start(solve, "linear", last, lambda site, _: 4e-4 * site)""", tmp_path)
+
+
+def test_state_that_is_not_protected_shows_in_a_few_nodes(tmp_path: Path) -> None:
+    check(SITE + """
+    def rotor(site, speed):
+        speed += 1e-4
+        return speed * site * site
+    assert "gave two results" in start(solve, "rotor", 40, rotor, "f8", 1)
+    shaky = lambda site, _: (1e-3 + 1e-7 * np.random.random()) * site * site
+    assert not start(solve, "shaky", 40, shaky, "f8", 1)""", tmp_path)

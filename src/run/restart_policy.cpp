@@ -29,7 +29,8 @@ Reason upstream_change(const Stored& stored, const Requested& now, const Upstrea
   // The program itself extends its runs, one window after another.
   const bool is_window = (change.is_reopened || (now.is_restart && stored.has_ended)) &&
                          now.has_steps_left && change.has_only_grown;
-  if ((counts_shots && change.has_left_out_run) || change.has_left_out_read)
+  if ((counts_shots && change.has_left_out_run) ||
+      (stored.has_results_of_body && change.has_left_out_read))
     return Reason::upstream_left_out;
   if (change.has_other_read && !is_window) return Reason::upstream_read;
   if (has_other_handed_sum) return Reason::upstream_handed_sum;

@@ -18,7 +18,8 @@ struct UpstreamChange {
   bool has_retaken_run = false;  ///< One has taken its steps again.
   bool has_added_run = false;
   bool has_left_out_run = false;
-  bool has_left_out_read = false;  ///< One that the steps have read is, and another such is not.
+  bool has_left_out_read =
+      false;  ///< One that was read is, while another that was read alike is not.
   /// One that the steps have read has another result, or another may have taken its place.
   bool has_other_read = false;
   bool has_retaken_read = false;  ///< It has started over in its own store.

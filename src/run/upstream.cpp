@@ -187,17 +187,21 @@ UpstreamChange Upstream::compare(const std::vector<UpstreamRun>& listed,
                         .has_other_ranks = listed_.job_ranks != comm::job_size()};
   const Index index(present);
   std::set<const EndedRun*> known;
-  bool has_read_run = false;
-  bool lacks_read_run = false;
+  std::map<std::uint64_t, std::set<std::string>> arrays;
+  for (const KeptValues& one : listed_.arrays.value_or(std::vector<KeptValues>()))
+    arrays[one.store].insert(one.name);
+  // What was read of the runs that are there, and of the others.
+  std::set<std::set<std::string>> reads;
+  std::set<std::set<std::string>> lost_reads;
   for (const UpstreamRun& old : listed) {
     const EndedRun* now = index.successor_of(old);
     known.insert(now);
     if (now == nullptr) {
       change.has_left_out_run |= !old.may_be_absent;
-      lacks_read_run |= !old.may_be_absent && old.is_read;
+      if (!old.may_be_absent && old.is_read) lost_reads.insert(arrays[old.store]);
       continue;
     }
-    has_read_run |= old.is_read;
+    if (old.is_read) reads.insert(arrays[old.store]);
     if (!has_same_result(old, *now)) {
       if (old.store != 0 || !is_reopened_) note_other_result(old, *now, change);
     } else if (has_replaced_array(old, *now)) {
@@ -206,15 +210,17 @@ UpstreamChange Upstream::compare(const std::vector<UpstreamRun>& listed,
       change.has_only_grown &= is_reopened_;
     }
   }
-  // A program that opens none of the runs that this one has read skips them as finished.
-  change.has_left_out_read = has_read_run && lacks_read_run;
+  // A program may skip a finished forward run, and open the model's. But it opens all like shots.
+  change.has_left_out_read =
+      listed_.arrays &&
+      std::ranges::any_of(lost_reads, [&](const auto& names) { return reads.contains(names); });
   for (const EndedRun& now : present) {
     if (known.contains(&now) || now.format <= listed_.unlisted_format) continue;
     if (change.run.empty()) change.run = name_of(now);
     change.has_added_run = true;
     if (now.run.store == 0) continue;
     change.has_retaken_run |= listed_.unlisted_format > 0 && now.run.result.pass.steps_given_up > 0;
-    change.has_other_read |= lacks_read_run;
+    change.has_other_read |= !lost_reads.empty();
   }
   return change;
 }

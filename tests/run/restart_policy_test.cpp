@@ -116,7 +116,7 @@ TEST(RestartPolicy, AsksAboutAnEarlierRunThatMayHaveReachedTheSteps) {
        {.upstream = read},
        {refuse, resume, rerun, refuse, resume, refuse, refuse}},
       {"of only some of the runs that it has read",
-       kPlain,
+       kSum,
        {.upstream = {.has_left_out_run = true, .has_left_out_read = true}},
        {refuse, resume, rerun, refuse, resume, rerun, resume}},
       {"of a second pass",

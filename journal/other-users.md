@@ -22,7 +22,7 @@ Open MPI opens its own files there by path, in the moments after a node has made
 
 ## Stores
 
-Folders that sbx makes in `SBX_STORE` or `--store`, or on the way there, have mode 0700. Stores in the output folder, and archives, keep the umask, since the user chose who may read results there and colleagues export from them.
+`SBX_STORE` or `--store`, and the folders that sbx makes in it, have mode 0700. Closing the folders above it too locked a group's second user out. Stores in the output folder, and archives, keep the umask, since the user chose who may read results there and colleagues export from them.
 
 | Option | Verdict |
 | --- | --- |
@@ -31,7 +31,9 @@ Folders that sbx makes in `SBX_STORE` or `--store`, or on the way there, have mo
 | Reach the whole store by descriptor | Paths are also the stores' names in notes, links and messages, in some 40 files |
 | Refuse what another user could have planted | Chosen. That is an entry in a folder where anyone may write, which belongs to a third user and is shared with no group of ours |
 
-So a member of one of the owner's groups is trusted, if the store lies in that member's folder.
+A second model broke the first form of that rule twice: at a site where all users have one group, and in a user namespace, where root and every stranger have one id. So below such a shared entry the store itself must be ours.
+What is left is that the entry's owner can swap the store for another during a job. Logs are never opened through a link, and pieces are always new files, so that destroys no other file of the owner's.
+If the store itself is a folder where anyone may write, the rule holds for sbx's entries in it.
 The check runs before anything is read, and again once the store exists, after which nobody else can take its name.
 
 The stores that 0.7 made stay as open as they were, until their checkpoints are replaced.

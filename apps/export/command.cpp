@@ -317,12 +317,13 @@ struct Draft {
     return name;
   }
 
+  /// A disk may refuse the bytes only as they leave memory.
+  void sync() const {
+    if (!is_stream) wave::File::reopen(path).sync();
+  }
+
   void deliver() const {
-    if (!is_stream) {
-      // A disk may refuse the bytes only as they leave memory.
-      wave::File::reopen(path).sync();
-      return rename(path, out);
-    }
+    if (!is_stream) return rename(path, out);
     std::ifstream from(path, std::ios::binary);
     remove(path);  // A reader that goes away kills this process.
     std::ofstream to(out, std::ios::binary);
@@ -367,8 +368,10 @@ bool export_from(const Catalog& catalog, const Catalog::Checkpoint& checkpoint,
     std::ofstream text(draft.path);
     text << xdmf_of(labels, geometry, arguments.out.filename().string() + ".h5") << std::flush;
     if (!text) throw CannotWrite(draft.path);
-    beside->deliver();
+    beside->sync();
   }
+  draft.sync();
+  if (beside) beside->deliver();
   draft.deliver();
   series::say_if_unbounded(manifest);
 

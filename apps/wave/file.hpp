@@ -13,7 +13,7 @@ namespace wave {
 /// An open file, read and written at given offsets. Errors name the file.
 class File {
  public:
-  /// An input. Its errors are `Exit::bad_input`.
+  /// An input. Its errors are `Exit::bad_input`, unless they are the disk's fault.
   static File open(const std::filesystem::path& path);
   /// An output, emptied. Its errors are `Exit::halted`.
   static File create(const std::filesystem::path& path);

@@ -6,5 +6,6 @@
 
 **Fix.** No guess is made for whole numbers under 2^14, or 2^43 in double: all but zeros are listed, always. Few of a field's values are both that small and whole. Larger ones are dropped only if large values end in .5.
 A field that is rounded to halves or quarters now pays for its whole values.
+Zeros are listed up to one value in 16, where it was one in 1,024, which lost flags of 0 and 1 (`flags_beside_a_field_get_noise`). That script's field now shrinks 8.8 times, for 9.8.
 
 **Test.** `Takeover.SmallIndicesArriveWholeWhateverTheFieldBesideThem`.

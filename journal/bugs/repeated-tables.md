@@ -29,3 +29,6 @@ Both have made the same MPI calls with the same bytes up to then, and the call m
 We logged a digest of every `MPI_Alltoallv` of Incompact3d 4.1, in 22 steps of its Taylor-Green vortex at 33^3 on four ranks. Of 2,646 calls 6 were zeros and 12 repeated an earlier one, so under 0.5% can lose their compression. It was not timed again.
 
 **Tests.** `UnderBlockBounds.*`, `Takeover.AStepOfANewKindLendsNoPlanToItsLaterCalls` and `test_a_table_in_a_fields_place_is_exact`.
+
+**A second opinion.** A model that tried to refute the argument above could not, for a table that replaces a field's call in a step of the usual shape. But `table_gets_a_fields_noise` has a step with one call too many, which sbx sees before the step ends.
+It could then go back to the last checkpoint and take that step exactly. That is not built, and the script stays among the known issues. Each new odd step would cost a restart, and a run with no checkpoints all its steps.

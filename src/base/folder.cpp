@@ -20,12 +20,23 @@ fs::path normal(const fs::path& path) {
   return (fs::absolute(path) / "").lexically_normal().parent_path();
 }
 
-bool is_planted(const struct stat& entry, const struct stat& folder) {
-  const bool is_trusted =
-      entry.st_uid == geteuid() || entry.st_uid == 0 || entry.st_uid == folder.st_uid;
-  const bool is_a_groups = (entry.st_mode & S_IWOTH) == 0 &&
-                           (entry.st_gid == getegid() || group_member(entry.st_gid) != 0);
-  return (folder.st_mode & S_IWOTH) != 0 && !is_trusted && !is_a_groups;
+/// How far an entry can be trusted, if it lies where anyone may write.
+enum class Standing : std::uint8_t {
+  own,     ///< This user's or root's, or it lies elsewhere, or nowhere.
+  shared,  ///< A group of ours has it, or the folder's owner. In a container that may be anyone.
+  planted,
+};
+
+Standing standing_of(const fs::path& path, struct stat& entry) {
+  struct stat folder {};
+  if (lstat(path.c_str(), &entry) != 0 || stat(path.parent_path().c_str(), &folder) != 0 ||
+      (folder.st_mode & S_IWOTH) == 0 || entry.st_uid == geteuid() || entry.st_uid == 0) {
+    return Standing::own;
+  }
+  const bool is_a_groups = entry.st_gid == getegid() || group_member(entry.st_gid) != 0;
+  const bool is_shared =
+      (entry.st_mode & S_IWOTH) == 0 && (is_a_groups || entry.st_uid == folder.st_uid);
+  return is_shared ? Standing::shared : Standing::planted;
 }
 
 }  // namespace
@@ -37,17 +48,16 @@ fs::path given_store() {
 
 std::string why_exposed(const fs::path& store) {
   std::error_code unknown;
+  struct stat top {};
+  const bool is_anothers = stat(store.c_str(), &top) == 0 && top.st_uid != geteuid();
   for (const fs::path& spelling : {normal(store), fs::weakly_canonical(store, unknown)}) {
     for (fs::path path = spelling; path.has_relative_path(); path = path.parent_path()) {
       struct stat entry {};
-      struct stat folder {};
-      if (lstat(path.c_str(), &entry) == 0 && stat(path.parent_path().c_str(), &folder) == 0 &&
-          is_planted(entry, folder)) {
-        return fmt::format(
-            "{} belongs to user {}, who could read or redirect the store {}; give the store "
-            "another place",
-            path.string(), entry.st_uid, store.string());
-      }
+      const Standing standing = standing_of(path, entry);
+      if (standing == Standing::own || (standing == Standing::shared && !is_anothers)) continue;
+      return fmt::format(
+          "{} belongs to user {}, who could read or redirect {}; give the store another place",
+          path.string(), entry.st_uid, store.string());
     }
   }
   return "";
@@ -58,15 +68,22 @@ void make_folders(const fs::path& folder, const fs::path& store) {
   const fs::path top = store.empty() ? store : normal(store);
   const bool is_private = !top.empty() && std::ranges::mismatch(top, whole).in1 == top.end();
   if (!is_private) return void(fs::create_directories(folder));
+  bool is_inside = false;
   for (fs::path path; const fs::path& name : whole) {
     path /= name;
-    if (!fs::is_directory(path) && mkdir(path.c_str(), S_IRWXU) != 0) {
+    is_inside |= path == top;
+    // A folder above the store may be a group's.
+    const mode_t mode = is_inside ? S_IRWXU : S_IRWXU | S_IRWXG | S_IROTH | S_IXOTH;
+    if (!fs::is_directory(path) && mkdir(path.c_str(), mode) != 0) {
       const int code = errno;
       if (!fs::is_directory(path))
         throw std::system_error(code, std::generic_category(), "cannot make " + path.string());
     }
     // Once it exists, nobody can take its name any more.
-    if (const std::string why = path == top ? why_exposed(top) : ""; !why.empty())
+    struct stat entry {};
+    const bool may_be_exposed =
+        path == top || (is_inside && standing_of(path, entry) != Standing::own);
+    if (const std::string why = may_be_exposed ? why_exposed(path) : ""; !why.empty())
       throw std::system_error(EPERM, std::generic_category(), why);
   }
 }

@@ -15,7 +15,7 @@ void sync_folder(const std::filesystem::path& folder);
 std::filesystem::path given_store();
 
 /// Why `store` cannot be trusted, or nothing: a folder or link on the way to it lies where anyone
-/// may write, such as /var/tmp, and belongs to a user who shares it with no group of ours.
+/// may write, such as /var/tmp, and is another user's. A group's will do, if `store` is ours.
 std::string why_exposed(const std::filesystem::path& store);
 
 /// Makes `folder` and those above it. If it lies in `store`, no other user can enter the new ones,

@@ -13,6 +13,7 @@
 #include "base/folder.hpp"
 #include "launch/wire.hpp"
 #include "sbx/error.hpp"
+#include "store/file_system.hpp"
 
 namespace sbx::launch {
 namespace {
@@ -187,7 +188,7 @@ StoreVotes inspect_votes(const fs::path& store) {
 
 VoteFile::VoteFile(const fs::path& store) : unsynced_{store} {
   std::error_code error;
-  if (const std::string why = base::why_exposed(store); !why.empty())
+  if (const std::string why = checkpoint::why_exposed(store); !why.empty())
     throw Error(Exit::bad_input, why);
   try {
     const bool is_new = !fs::exists(store);

@@ -110,7 +110,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   void append(const Path& path, std::span<const std::byte> bytes, bool sync) override {
-    const File file(path, O_WRONLY | O_CREAT | O_APPEND);
+    const File file(path, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW);
     const auto put = ::write(file.get(), bytes.data(), bytes.size());
     if (put < 0) file.fail("write");
     if (put < std::ssize(bytes)) {
@@ -198,6 +198,20 @@ bool is_gone(const std::error_code& error) {
 
 bool is_full(const std::error_code& error) {
   return error.value() == ENOSPC || error.value() == EDQUOT;
+}
+
+std::string why_exposed(const Path& store) {
+  std::string why = base::why_exposed(store);
+  std::error_code absent;
+  if (!why.empty() ||
+      (fs::status(store, absent).permissions() & fs::perms::others_write) == fs::perms::none ||
+      absent)
+    return why;
+  for (const char* name : {"checkpoints", "drafts", "runs", "rescued", "certificates",
+                           "events.jsonl", "tenants", "folders", "seats", "node.votes"}) {
+    if (why.empty()) why = base::why_exposed(store / name);
+  }
+  return why;
 }
 
 Path normal_path(const Path& path) {

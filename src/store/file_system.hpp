@@ -94,6 +94,9 @@ Path normal_path(const Path& path);
 /// to a frozen disk keeps its process from ending, whereas one that waits here does not.
 void await_writable(Path path);
 
+/// `base::why_exposed` of a machine's store, or of an entry of sbx's in it.
+std::string why_exposed(const Path& store);
+
 /// The folders that it makes in `store` are closed to other users. The default is `SBX_STORE`.
 std::unique_ptr<FileSystem> posix_file_system(const Path& store);
 std::unique_ptr<FileSystem> posix_file_system();

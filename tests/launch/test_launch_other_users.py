@@ -101,27 +101,37 @@ def test_a_stores_values_are_closed_to_others(tmp_path: Path, launcher: str, exi
     assert [file for file in guarded if not is_closed(file, public)] == []
 
 
-@pytest.mark.parametrize("planted", ["sbx", "sbx/machine0"])
+@pytest.mark.parametrize("planted", ["sbx", "sbx/machine0", "sbx/machine0/runs"])
 @pytest.mark.parametrize("launcher", ["supervise", "run"])
 def test_a_store_that_another_user_controls_is_refused(tmp_path: Path, launcher: str,
                                                        planted: str) -> None:
     public = public_folder(tmp_path / "tmp")
     public_folder(public / "sbx")
     store = public_folder(public / "sbx/machine0")
+    (public / planted).mkdir(exist_ok=True)
+    before = list(store.rglob("*"))
     os.chown(public / planted, OTHER, OTHER)
     command = SUPERVISE if launcher == "supervise" else [
         "run", "--machines=1", "--ranks=2", "--store", store.parent, "--"]
     result = sbx(*command, *SHORT, env={"SBX_STORE": str(store)})
     assert result.returncode == 64 and f"belongs to user {OTHER}" in result.stderr
-    assert list(store.iterdir()) == []
+    assert list(store.rglob("*")) == before
 
 
-def test_a_groups_folder_may_hold_a_store(tmp_path: Path) -> None:
+def test_a_groups_folder_may_hold_a_store_that_is_ours(tmp_path: Path) -> None:
     project = public_folder(tmp_path / "scratch") / "project"
     project.mkdir(0o770)
     os.chown(project, OTHER, os.getegid())
     result = sbx(*SUPERVISE, *SHORT, env={"SBX_STORE": str(project / "store")})
     assert result.returncode == 0, result.stderr
+    os.chown(project / "store", OTHER, os.getegid())
+    assert sbx(*SUPERVISE, *SHORT, env={"SBX_STORE": str(project / "store")}).returncode == 64
+
+
+def test_a_folder_above_a_store_stays_open_to_its_group(tmp_path: Path) -> None:
+    os.umask(0o002)
+    assert sbx(*SUPERVISE, *SHORT, env={"SBX_STORE": f"{tmp_path}/sbx/own"}).returncode == 0
+    assert stat.S_IMODE((tmp_path / "sbx").stat().st_mode) == 0o775
 
 
 def test_the_stores_socket_outlasts_the_folder(tmp_path: Path) -> None:

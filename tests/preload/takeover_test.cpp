@@ -358,7 +358,7 @@ TEST_F(Takeover, IndicesThatFollowTheStateArriveWholeBesideALossyField) {
 template <class T>
 double wrong_indices_beside(double amplitude, bool has_centres, int state) {
   const auto value = [&](int sender, int receiver, int i) {
-    const int index = 1 + (i / 40 * 131 + sender + state) % 6300;
+    const int index = state == 5 ? 0 : 1 + (i / 40 * 131 + sender + state) % 6300;
     if (i % 40 == 0 && has_centres) return static_cast<T>(index + 0.5);
     return static_cast<T>(i % 40 == 1 ? index : amplitude * value_at(sender, receiver, i, state));
   };

@@ -221,13 +221,17 @@ def test_segy_keeps_close_receivers_apart_or_says_so(tmp_path: Path, gap_m: floa
     assert remark or x_m[1] - x_m[0] == pytest.approx(gap_m)
 
 
-def test_a_write_that_fails_late_leaves_the_earlier_file(out: Path, tmp_path: Path) -> None:
-    (tmp_path / "late.c").write_text("int fsync(int file) { return -1; }")
+@pytest.mark.parametrize("names", [["a.npy"], ["a.xdmf", "a.xdmf.h5"]])
+def test_a_write_that_fails_late_leaves_the_earlier_files(out: Path, tmp_path: Path,
+                                                          names: list[str]) -> None:
+    (tmp_path / "late.c").write_text(
+        f"int syncs; int fsync(int file) {{ return ++syncs == {len(names)} ? -1 : 0; }}")
     run(["cc", "-shared", "-fPIC", tmp_path / "late.c", "-o", tmp_path / "late.so"])
-    (tmp_path / "a.npy").write_text("earlier")
+    for name in names:
+        (tmp_path / name).write_text("earlier")
     run(["env", f"LD_PRELOAD={tmp_path}/late.so", BUILD / "bin/sbx", "export", out, "--out",
-         tmp_path / "a.npy"], 70)
-    assert (tmp_path / "a.npy").read_text() == "earlier"
+         tmp_path / names[0]], 70)
+    assert {(tmp_path / name).read_bytes() for name in names} == {b"earlier"}
 
 
 def test_an_export_reads_each_piece_once(tmp_path: Path) -> None:

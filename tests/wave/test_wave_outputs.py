@@ -297,6 +297,27 @@ def test_each_folder_of_parts_lies_beside_its_list(tmp_path: Path) -> None:
     (out / "state_50.cut-off.parts/0.npy").touch()
     solve(run, out, [1, 1], compress="off")
     assert len(lossy) == len(values(out)) == 6 and values(out / "superseded") == lossy
+    exact = values(out)
+    solve(run, out, [1, 1], compress="off", snapshot_file_limit_gb=1)
+    assert values(out) == {} and values(out / "superseded") == exact
+
+
+@pytest.mark.parametrize("name", ["state_130.json", "speeds.npy"])
+def test_a_stale_file_halts_the_start_and_costs_no_part(tmp_path: Path, name: str) -> None:
+    (tmp_path / "stale.c").write_text(f"""#include <errno.h>
+        #include <string.h>
+        int openat(int, const char*, int, ...);
+        int open(const char* path, int flags, unsigned mode) {{
+          return strstr(path, "{name}") && !strstr(path, ".staging-")
+              ? errno = ESTALE, -1 : openat(-100, path, flags, mode);
+        }}""")
+    subprocess.check_call(["cc", "-shared", "-fPIC", "stale.c", "-o", "stale.so"], cwd=tmp_path)
+    shot = small_shot(snapshot_file_limit_gb=1e-5, snapshot_every_steps=130, checkpoint_copies=1)
+    np.save(tmp_path / "speeds.npy", np.full(shot["grid"], 1500, np.float32))
+    run = write_run(tmp_path, shot | {"model": {"file": "speeds.npy"}})
+    mpirun(["env", f"LD_PRELOAD={tmp_path}/stale.so", BUILD / "bin/sbx-wave", run, "--out",
+            tmp_path / "out"], (1,), HALTED)
+    assert len(list(tmp_path.glob("out/*.parts/*"))) == len(list(tmp_path.glob("out/state*.json")))
 
 
 @pytest.mark.parametrize("limit_gb", [1, 1e-5], ids=["whole", "in_parts"])

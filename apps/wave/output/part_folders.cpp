@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "file.hpp"
 #include "output/folder.hpp"
 
 namespace wave {
@@ -20,19 +20,21 @@ std::string prefix_of(std::int64_t step) { return fmt::format("state_{}.", step)
 
 Names entries_of(const fs::path& folder, const std::string& prefix, std::string_view suffix) {
   Names names;
-  std::error_code absent;
-  for (const auto& entry : fs::directory_iterator(folder, absent)) {
+  if (!fs::exists(folder)) return names;
+  for (const auto& entry : fs::directory_iterator(folder)) {
     const std::string name = entry.path().filename();
     if (name.starts_with(prefix) && name.ends_with(suffix)) names.insert(name);
   }
   return names;
 }
 
-/// The folders that the lists in `folder` name. A damaged list names none.
+/// The folders that the lists in `folder` name. A damaged list names none, and one that cannot
+/// be read is an error.
 Names listed_in(const fs::path& folder, const std::string& prefix) {
   Names names;
   for (const std::string& name : entries_of(folder, prefix, ".json")) {
-    const auto list = nlohmann::json::parse(std::ifstream(folder / name), nullptr, false);
+    const auto file = File::reopen(folder / name);
+    const auto list = nlohmann::json::parse(file.head(file.size()), nullptr, false);
     const nlohmann::json::json_pointer first("/parts/0/file");
     if (list.contains(first) && list[first].is_string())
       names.insert(fs::path(list[first].get<std::string>()).parent_path());
@@ -48,7 +50,11 @@ PartFolders::PartFolders(const Team& team, fs::path out, const std::string& star
       out_(std::move(out)),
       start_(team.broadcast(start)),
       meanwhile_(std::move(meanwhile)) {
-  if (team.is_first_on_machine()) known_ = entries_of(out_, "state_", kSuffix);
+  std::error_code absent;
+  if (!team.is_first_on_machine()) return;
+  for (const auto& entry : fs::directory_iterator(out_, absent)) {
+    if (entry.path().extension() == kSuffix) known_.insert(entry.path().filename());
+  }
 }
 
 fs::path PartFolders::new_name(std::int64_t step) {

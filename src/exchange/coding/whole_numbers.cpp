@@ -86,7 +86,7 @@ std::vector<Streak> worth_keeping(Census census, std::int64_t values, Padding pa
   const bool is_loud_field = large > few && large <= kMostByChance * census.large_coarse_values;
   if (is_loud_field) std::erase_if(census.streaks, is_large);
   const bool has_many_indices = !is_loud_field && others > few + 2 * census.coarse_values;
-  if (!has_many_indices && zeros > few) std::erase_if(census.streaks, is_zero);
+  if (!has_many_indices && zeros > few + values / 16) std::erase_if(census.streaks, is_zero);
   return std::move(census.streaks);
 }
 

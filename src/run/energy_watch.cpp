@@ -43,7 +43,8 @@ bool Run::Impl::is_energy_watched() const {
 // Test steps lose the net input since the last reading.
 bool Run::Impl::watch_wants_energy(std::int64_t step) const {
   if (!is_energy_watched()) return false;
-  if (step == last_step_ || revisit_of(watch_.sightings, step) >= Revisit::edge) return true;
+  if (step == last_step_ || watch_.owes_save || revisit_of(watch_.sightings, step) >= Revisit::edge)
+    return true;
   if (own_energy_ && (!solver_.report || own_energy_->is_running_away()))
     return own_energy_->is_due(step, watch_.test);
   const bool expects_tests =
@@ -78,12 +79,7 @@ void Run::Impl::begin_watch() {
   watch_.sums = {};
   watch_.replayed_steps = 0;
   watch_.first_step = watch_.saved_step = steps_done();
-  if (own_energy_) {
-    own_energy_->follow(memory.course);
-    // All tries get the same noise, so that even a chaotic solver does the same in each.
-    const auto lies_ahead = [this](const Setback& seen) { return seen.last_step > steps_done(); };
-    if (std::ranges::any_of(watch_.sightings, lies_ahead)) exchanger_.begin(0, steps_done());
-  }
+  if (own_energy_) own_energy_->follow(memory.course);
   if (steps_done() > 0) return;
   for (auto* pending : {&watch_.damage, &watch_.suspect}) {
     if (*pending) checks_.record().program.setbacks.push_back(*std::exchange(*pending, {}));
@@ -117,6 +113,7 @@ void Run::Impl::require_finite(const std::optional<Energy>& share) {
 
 void Run::Impl::note_step_for_watch(const std::optional<Energy>& share,
                                     const run::Spending& spending) {
+  if (std::exchange(watch_.owes_save, false)) checkpointer_.save_next();
   if (!is_energy_watched()) return watch_.readings.skip_step();
   // What was left unspent is no sign that the noise was far from the field.
   const double allowed = spending.departs ? step_allowance_ / comm_.size() : 0;
@@ -177,14 +174,18 @@ void Run::Impl::take_up(const run::Jump& jump) {
 
 bool Run::Impl::replays_jump(const run::Jump& jump) {
   checks_.test_linearity(jump.first_step);
-  if (!is_energy_watched() || known_objection(accounts_.totals())) return true;
-  if (!may_replay()) return std::isfinite(jump.imbalance);
+  if (!is_energy_watched() || (!ends_pass_first_ && known_objection(accounts_.totals())))
+    return true;
+  const Setback setback{Setback::kEnergy, jump.first_step, jump.last_step, jump.imbalance};
+  if (!may_replay() && run::is_like_own(watch_.replayed, setback, jump.peak_before)) return true;
   bool is_own = false;
   checks_.with_lenient_trial([&](run::Trial& trial) {
     const bool seems_own = run::is_solvers_own(trial, jump, checks_.record().identity.sizes);
     is_own = comm_.any(seems_own || trial.read_erased_frame());
     watch_.replayed_steps += trial.steps_taken();
   });
+  const Setback own = run::own_jump(setback, jump.peak_before);
+  if (is_own && own.size > watch_.replayed.size) watch_.replayed = own;
   return is_own;
 }
 

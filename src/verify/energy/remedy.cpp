@@ -37,15 +37,6 @@ bool is_same(const Setback& then, const Setback& now, Fidelity fidelity) {
          (then.size == now.size || is_alike(then, now, share));
 }
 
-bool is_habit(const Situation& situation, const Setback& now) {
-  return std::ranges::any_of(situation.recorded, [&](const Setback& own) {
-    if (own.cause != Setback::kUnbalanced) return false;
-    if (now.cause == Setback::kNotFinite) return std::isinf(own.size);
-    return std::isfinite(own.size) &&
-           std::abs(now.size) < kOwnJumpsRise * own.size * situation.peak_energy;
-  });
-}
-
 bool has_come_again(const Situation& situation, const Sighting& now) {
   int tries = 0;
   bool has_same = false;
@@ -68,7 +59,8 @@ bool has_come_again(const Situation& situation, const Sighting& now) {
 
 Remedy remedy_for_jump(const Situation& situation, const Sighting& now) {
   const bool is_lossy = situation.fidelity == Fidelity::lossy;
-  if (!is_lossy && is_habit(situation, now)) return Remedy::excuse;
+  const auto excuses = [&](auto& own) { return is_like_own(own, now, situation.peak_energy); };
+  if (!is_lossy && std::ranges::any_of(situation.recorded, excuses)) return Remedy::excuse;
   if (has_come_again(situation, now)) return is_lossy ? Remedy::start_over : Remedy::adopt;
   // Noise that is louder than its price looks the same, and must not end the job.
   if (is_lossy && now.cause == Setback::kUnexplained && situation.way_back != WayBack::launcher)
@@ -126,8 +118,15 @@ Remedy remedy_for(const Situation& situation, const Sighting& now) {
 Setback own_jump(const Setback& jump, double peak_energy) {
   const double size = std::abs(jump.size);
   return {Setback::kUnbalanced, jump.first_step, jump.last_step,
-          jump.cause == Setback::kNotFinite ? HUGE_VAL
-                                            : size / (peak_energy + std::max(jump.size, 0.0))};
+          jump.cause == Setback::kNotFinite
+              ? HUGE_VAL
+              : std::fmin(size / (peak_energy + std::max(jump.size, 0.0)), 1)};
+}
+
+bool is_like_own(const Setback& own, const Setback& jump, double peak_energy) {
+  if (own.cause != Setback::kUnbalanced) return false;
+  if (jump.cause == Setback::kNotFinite) return std::isinf(own.size);
+  return std::isfinite(own.size) && std::abs(jump.size) < kOwnJumpsRise * own.size * peak_energy;
 }
 
 Revisit revisit_of(std::span<const Sighting> earlier, std::int64_t steps_done) {

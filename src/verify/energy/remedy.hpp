@@ -49,6 +49,8 @@ Remedy remedy_for(const Situation& situation, const Sighting& now);
 
 /// What to record of a jump that is adopted.
 Setback own_jump(const Setback& jump, double peak_energy);
+/// Whether that record excuses a later `jump`.
+bool is_like_own(const Setback& own, const Setback& jump, double peak_energy);
 
 /// How a run watches a step in which it has seen the energy jump before, so that the tries compare.
 enum class Revisit : std::uint8_t {

@@ -30,8 +30,6 @@ class BlockBounds {
 
   /// Takes a real step, also if no bound is set. A use is exact the first time that it comes.
   void step(const std::function<void()>& work);
-  /// The next step is exact, as the first is.
-  void start_over() { uses_.clear(); }
 
  private:
   exchange::Exchanger* exchanger_;

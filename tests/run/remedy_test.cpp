@@ -111,11 +111,14 @@ TEST(Remedy, LossyStepsAreGivenUpOnlyIfAnotherTryWouldNotHelp) {
 
 TEST(Remedy, ARunWithNoCheckpointTakesThreeMorePasses) {
   const std::vector three{jump(1, unknown, 0), jump(1, unknown, 200), jump(1, unknown, 300)};
+  const std::vector like{jump(1.2), jump(0.8), jump(1.1)};
   const std::vector own{own_jump(three[0], 100)};
   expect_table({
       {"the first", {}, jump(1), second_pass, no_checkpoint},
       {"the fourth", three, jump(1), give_up, no_checkpoint},
       {"one was no damage", three, jump(1), second_pass, no_checkpoint, exact, 0, own},
+      {"four like flips", like, jump(1), give_up, no_checkpoint},
+      {"chaos, whose passes round otherwise", like, jump(1), adopt, no_checkpoint, round_off},
       {"a launcher counts for itself", three, jump(1), go_back},
   });
 }

@@ -51,8 +51,12 @@ bool has_come_again(const Situation& situation, const Sighting& now) {
   // A stuck bit does come again. A launcher replaces its machine after two failures.
   if (has_same) return tries >= (is_local && situation.way_back == WayBack::launcher ? 2 : 1);
   // Noise, or a solver's own random numbers, make a jump of another size in each try.
-  if (situation.fidelity != Fidelity::lossy)
-    return tries >= kMostTries && now.spread == Spread::many_ranks;
+  if (situation.fidelity != Fidelity::lossy) {
+    // Restarts all round alike. Passes in one process do not, and chaos parts them.
+    const bool may_part =
+        situation.fidelity == Fidelity::round_off && situation.way_back == WayBack::no_checkpoint;
+    return tries >= kMostTries && (now.spread == Spread::many_ranks || (may_part && are_all_alike));
+  }
   if (now.cause == Setback::kUnexplained && !is_local) return tries >= 1;
   return tries >= kMostTries && (!is_local || are_all_alike);
 }

@@ -1,4 +1,5 @@
 """A whole block errs by at most 2e-4 of the field's rms, and of the rms of all that is sent."""
+import json
 from collections import defaultdict
 from pathlib import Path
 
@@ -6,6 +7,7 @@ import numpy as np
 import pytest
 
 from tests.exchange.test_history import Line, lines_in, values_of
+from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
 from tests.wave import solver
 
 CAP = 2e-4
@@ -82,3 +84,12 @@ def test_the_cap_holds_in_space_for_a_field_that_is_uniform_along_z(
         assert sum(sent.shape[1] for sent, _ in blocks) == 16
         field = rms(*(in_space(sent) for sent, _ in blocks))
         assert max(rms(in_space(errors)) for _, errors in blocks) <= CAP * field
+
+
+@needs_open_mpi
+@pytest.mark.parametrize("way", ["star", "thin", "rough", "flat"])
+def test_the_cap_holds_on_every_way_from_the_first_step(tmp_path: Path, way: str) -> None:
+    found = json.loads(mpirun([PYTHON, Path(__file__).with_name("cap_client.py"), tmp_path, way],
+                              (1, 1)).stdout)
+    assert found["lossy_share"] > 0.9 and found["exchanges"] > 100
+    assert found["worst"] <= CAP and found["error"] < 2e-3

@@ -12,6 +12,24 @@ pytestmark = needs_open_mpi
 HERE = Path(__file__).parent
 CLIENT = HERE / "round_off_client.py"
 NO_BOUND = "NO BOUND on its error, since it has taken steps with compress = round_off"
+# Prints a hyperviscosity's error, in units of 2^-24 times the result's rms.
+AT_A_CUT = """if True:
+    import numpy as np, sbx
+    from mpi4py import MPI
+    comm, planes, spacing = MPI.COMM_WORLD, 1536, (1, 3, 3)
+    grid, box = (2 * planes, 8, 8), ((comm.rank * planes, 0, 0), (planes, 8, 8))
+    k2 = sum(np.ix_(*[(2 * np.pi * np.fft.fftfreq(n, h)) ** 2 for n, h in zip(grid, spacing)]))
+    top, field = float(k2.max()), np.zeros(grid, "f4")
+    field[planes, 3, 3] = 1
+    right = np.fft.ifftn((k2 / top) ** 8 * np.fft.fftn(field)).real
+    own, got = np.split(field, 2)[comm.rank], np.zeros(box[1], "f4")
+    with sbx.Run(comm, steps=2, compress="round_off", progress=False) as run:
+        term = sbx.FftTerm(radial=lambda k: (k * k / top) ** 8)
+        operator = run.plan_fft("f4", grid, spacing, box).plan([term])
+        run.solve(lambda n: operator.apply(own, got))
+    squares = comm.allreduce(np.sum((got - np.split(right, 2)[comm.rank]) ** 2))
+    if comm.rank == 0:
+        print(2**24 * np.sqrt(squares / np.sum(right**2)))"""
 
 
 def start(out: Path, machines: tuple[int, ...] = (1, 1), code: int = 0,
@@ -44,9 +62,12 @@ def test_the_shortest_waves_stay_within_twice_what_an_fft_has_on_noise() -> None
              for kind in ("white", "checkered", "short")}
     for kind, operators in found.items():
         for name, (raw, _, lossy, _) in operators.items():
-            is_by_transposes = name in ("second derivatives", "gradient")
-            assert lossy < (3.5 if is_by_transposes else 2) * raw, (kind, name)
+            assert lossy < 2 * raw, (kind, name)
             assert lossy < 2 * found["white"]["laplacian"][0], (kind, name)
+
+
+def test_a_point_at_the_cut_of_thick_blocks_keeps_the_bound() -> None:
+    assert float(mpirun([PYTHON, "-c", AT_A_CUT], (1, 1)).stdout) < 6
 
 
 @pytest.mark.parametrize("way", ["fft", "edges"])

@@ -40,11 +40,21 @@ bool Run::Impl::is_energy_watched() const {
          identity.why_unidentified.empty();
 }
 
+// A sum tells where a finite jump was made.
+Revisit Run::Impl::revisit(std::int64_t step) const {
+  const Revisit how = revisit_of(watch_.sightings, step);
+  return how == Revisit::none || how == Revisit::overflow || !is_summed() ? how : Revisit::none;
+}
+
+void Run::Impl::note_shape(std::int64_t step) {
+  const bool is_needed = revisit(step) != Revisit::none || revisit(step + 1) != Revisit::none;
+  is_needed&& is_energy_watched() ? watch_.shapes.note(step, state_) : watch_.shapes.pause();
+}
+
 // Test steps lose the net input since the last reading.
 bool Run::Impl::watch_wants_energy(std::int64_t step) const {
   if (!is_energy_watched()) return false;
-  if (step == last_step_ || watch_.owes_save || revisit_of(watch_.sightings, step) >= Revisit::edge)
-    return true;
+  if (step == last_step_ || watch_.owes_save || revisit(step) != Revisit::none) return true;
   if (own_energy_ && (!solver_.report || own_energy_->is_running_away()))
     return own_energy_->is_due(step, watch_.test);
   const bool expects_tests =
@@ -57,7 +67,8 @@ Bytes Run::Impl::watch_item() {
   const std::function save = [this] {
     if (comm_.rank() != 0 || !is_energy_watched() || is_summed()) return std::vector<std::byte>();
     return run::WatchMemory{watch_.test.memory(),
-                            own_energy_ ? own_energy_->course() : run::Course{}}
+                            own_energy_ ? own_energy_->course() : run::Course{},
+                            watch_.unread_change}
         .write();
   };
   const auto load = [this](std::span<const std::byte> bytes) {
@@ -74,16 +85,19 @@ void Run::Impl::begin_watch() {
                           : run::WatchMemory::read(restored);
   watch_.test = {memory.jumps, steps_done(), watch_.is_restored_alike ? 0 : kMostChangeByRestore};
   watch_.readings.clear();
-  watch_.readings.follow(memory.jumps.energy);
+  watch_.readings.follow(steps_done(), memory.jumps.energy);
+  watch_.unread_change = watch_.test.follows_restore() ? memory.unread_change : HUGE_VAL;
+  watch_.shapes = {};
   watch_.sum.reset();
   watch_.sums = {};
   watch_.replayed_steps = 0;
   watch_.first_step = watch_.saved_step = steps_done();
   if (own_energy_) own_energy_->follow(memory.course);
-  if (steps_done() > 0) return;
   for (auto* pending : {&watch_.damage, &watch_.suspect}) {
-    if (*pending) checks_.record().program.setbacks.push_back(*std::exchange(*pending, {}));
+    if (*pending && steps_done() == 0)
+      checks_.record().program.setbacks.push_back(*std::exchange(*pending, {}));
   }
+  note_shape(steps_done());
 }
 
 // A solver may have added the test steps' input to that of the real ones.
@@ -101,14 +115,15 @@ void Run::Impl::require_finite(const std::optional<Energy>& share) {
   if (!share || !is_energy_watched() || !std::isfinite(watch_.test.memory().energy)) return;
   const bool is_finite = std::isfinite(share->energy);
   const std::int64_t step = steps_done() + 1;
-  if (revisit_of(watch_.sightings, step) != Revisit::closely) {
+  if (revisit(step) != Revisit::overflow) {
     if (!is_finite && watch_.test.memory().step >= 0) go_back_alone_for_overflow();
     return;
   }
   if (comm_.all(is_finite)) return;
   if (watch_.suspect && steps_done() == watch_.first_step) return settle_suspect(HUGE_VAL);
-  go_back_for({.first_step = steps_done(), .last_step = step, .imbalance = HUGE_VAL},
-              Setback::kNotFinite);
+  go_back_for(
+      {.first_step = steps_done(), .last_step = step, .imbalance = HUGE_VAL, .focus = {step}},
+      Setback::kNotFinite);
 }
 
 void Run::Impl::note_step_for_watch(const std::optional<Energy>& share,
@@ -136,10 +151,11 @@ void Run::Impl::check_energy(bool waits) {
     if (watch_.suspect) settle_suspect(reading->energy - reading->net_input.value_or(0));
     // A start's first report is held to the checkpoint only with its second.
     const bool is_first = watch_.test.follows_restore() && reading->step == watch_.first_step + 1;
-    const Revisit revisit =
-        is_summed() ? Revisit::none : revisit_of(watch_.sightings, reading->step);
-    if ((revisit == Revisit::inside || (is_first && revisit == Revisit::none)) &&
-        std::isfinite(reading->energy) && (!waits || watch_.readings.has_more())) {
+    const Revisit how = revisit(reading->step);
+    const bool can_wait =
+        std::isfinite(reading->energy) && !reading->has_gap && watch_.test.memory().step >= 0;
+    if ((how == Revisit::inside || (is_first && how == Revisit::none)) && can_wait &&
+        (!waits || watch_.readings.has_more())) {
       watch_.readings.put_off(*reading);
       continue;
     }
@@ -210,6 +226,14 @@ void Run::Impl::read_by_test_step() {
   checks_.note_energy(steps_done() + 1, total.energy, accounts_.exact().ledger.spent());
 }
 
+void Run::Impl::note_unread_change() {
+  const run::JumpMemory& last = watch_.test.memory();
+  double energy = last.energy;
+  if (solver_.report)
+    ghosts_.keep_during([&] { energy = comm_.all_reduce(own_energy_.value().share(), MPI_SUM); });
+  watch_.unread_change = std::abs(energy - last.energy);
+}
+
 // The energy can be asked for at any time.
 void Run::Impl::check_energy_before_cut() {
   read_by_test_step();
@@ -219,6 +243,7 @@ void Run::Impl::check_energy_before_cut() {
                            {own_energy_ ? own_energy_->share() : checks_.own_energy()});
     });
   check_energy(true);
+  if (own_energy_ && is_energy_watched() && checkpoint_due(step_)) note_unread_change();
   check_step_sum();
 }
 

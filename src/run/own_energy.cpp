@@ -74,7 +74,10 @@ std::optional<Jump> OwnEnergy::hold(EnergyReading reading, JumpTest& test) {
     reading.has_gap |= !tells_sources_ || course_.last_loud_step >= before.step;
   const double least = reading.net_input ? kLeastJumpWithNetInput : kLeastJumpWithout;
   follow_rise(reading, before);
-  return test.hold(reading, {least * before.peak, HUGE_VAL});
+  const auto jump = test.hold(reading, {least * before.peak, HUGE_VAL});
+  // What the solver has just done excuses much in the next few readings, so they come soon.
+  if (jump || test.memory().growth > 0) course_.gap = 1;
+  return jump;
 }
 
 }  // namespace sbx::run

@@ -121,7 +121,7 @@ void Run::Impl::check_step_sum() {
                        .imbalance = found.energy,
                        .limit = found.limit,
                        .peak_before = peak,
-                       .own_part = found.own_part};
+                       .focus = {.own_part = found.own_part}};
   if (found.kind != Kind::not_linear) {
     // Noise that the prices had missed is booked by a look. One at a state that is far from the
     // right one would find only its round-off.

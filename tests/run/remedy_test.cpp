@@ -54,6 +54,10 @@ TEST(Remedy, AStateIsKeptOnlyIfItsJumpIsNoDamage) {
   const std::vector like{jump(1.1, one_rank), jump(0.9, one_rank), jump(1.001, one_rank)};
   const Sighting local = jump(1, one_rank);
   const Sighting endless = jump(HUGE_VAL);
+  const auto at = [](std::int64_t step, Spread spread, double size = 1) {
+    return Sighting{jump(size), spread, step};
+  };
+  const std::vector in_step{jump(1.1), at(110, one_rank, 0.9), at(110, one_rank, 1.2)};
   expect_table({
       {"the first", {}, jump(1), go_back},
       {"the very same", {jump(1)}, jump(1), adopt},
@@ -65,8 +69,13 @@ TEST(Remedy, AStateIsKeptOnlyIfItsJumpIsNoDamage) {
       {"no machine will be replaced", {local}, local, adopt, user},
       {"four like flips", like, local, go_back},
       {"four like flips that have spread", like, jump(1), go_back},
-      {"the fourth is no flip", like, jump(1, many_ranks), adopt},
-      {"the second may be a flip in a spectrum", {jump(2)}, jump(1, many_ranks), go_back},
+      {"a stuck bit that was not found at first", {jump(1), local}, local, go_back},
+      {"a stuck bit, with no other machine", {jump(1), jump(1), local}, local, adopt},
+      {"four flips in the very same step", in_step, at(110, one_value), go_back},
+      {"a random jump in the very same step", in_step, at(110, one_rank), adopt},
+      {"a small flip in another step", in_step, at(111, one_rank), go_back},
+      {"the fourth is no flip", like, jump(1, many_values), adopt},
+      {"the second may be a flip in a spectrum", {jump(2)}, jump(1, many_values), go_back},
       {"four endless sums", {endless, endless, endless}, endless, go_back},
       {"an overflow of an unknown state", {overflow(9, 0)}, overflow(9, 0), go_back},
       {"an overflow of another state", {overflow(9, 1e40)}, overflow(9, 2e40), go_back},
@@ -101,10 +110,10 @@ TEST(Remedy, LossyStepsAreGivenUpOnlyIfAnotherTryWouldNotHelp) {
       {"a like one", {jump(1.1)}, jump(1), go_back, launcher, lossy},
       {"four like ones", like, jump(1, one_rank), start_over, launcher, lossy},
       {"a sick machine", unlike, jump(1, one_rank), go_back, launcher, lossy},
-      {"noise of any size", unlike, jump(1, many_ranks), start_over, launcher, lossy},
-      {"a doubt", {}, doubt(1, many_ranks), go_back, launcher, lossy},
-      {"a doubt with no launcher", {}, doubt(1, many_ranks), start_over, user, lossy},
-      {"loud noise", {doubt(2, many_ranks)}, doubt(1, many_ranks), start_over, launcher, lossy},
+      {"noise of any size", unlike, jump(1, many_values), start_over, launcher, lossy},
+      {"a doubt", {}, doubt(1, many_values), go_back, launcher, lossy},
+      {"a doubt with no launcher", {}, doubt(1, many_values), start_over, user, lossy},
+      {"loud noise", {doubt(2, many_values)}, doubt(1, many_values), start_over, launcher, lossy},
       {"two small flips", {doubt(2, one_rank)}, doubt(1, one_rank), go_back, launcher, lossy},
   });
 }
@@ -119,6 +128,7 @@ TEST(Remedy, ARunWithNoCheckpointTakesThreeMorePasses) {
       {"one was no damage", three, jump(1), second_pass, no_checkpoint, exact, 0, own},
       {"four like flips", like, jump(1), give_up, no_checkpoint},
       {"chaos, whose passes round otherwise", like, jump(1), adopt, no_checkpoint, round_off},
+      {"flips in it", like, jump(1, one_value), give_up, no_checkpoint, round_off},
       {"a launcher counts for itself", three, jump(1), go_back},
   });
 }
@@ -162,8 +172,7 @@ TEST(Revisit, ATryReadsTheStepsThatTheLastOneDid) {
   EXPECT_EQ(revisit_of(once, 101), Revisit::inside);
   EXPECT_EQ(revisit_of(once, 132), Revisit::edge);
   EXPECT_EQ(revisit_of(once, 133), Revisit::none);
-  EXPECT_EQ(revisit_of(std::vector{jump(1), jump(2), jump(3)}, 101), Revisit::closely);
-  EXPECT_EQ(revisit_of(std::vector{overflow(9, 0)}, 9), Revisit::closely);
+  EXPECT_EQ(revisit_of(std::vector{overflow(9, 0)}, 9), Revisit::overflow);
 }
 
 }  // namespace

@@ -163,6 +163,43 @@ TEST_P(Unsummed, ASolverWhoseJumpIsRandomFinishes) {
   EXPECT_THAT(codes, ElementsAre(70, 70, 70, 0));
 }
 
+TEST_P(Unsummed, ASolverWhoseJumpIsRandomAndOnOneRankFinishes) {
+  std::vector<int> codes;
+  for (const float size : {5.0F, 5.5F, 6.0F, 7.0F}) {
+    const Edit slip = [=](Lake& lake) { lake.v += size * lake.bump(70, 40); };
+    codes.push_back(run.next({changing(130, slip)}));
+  }
+  EXPECT_THAT(codes, ElementsAre(70, 70, 70, 0));
+}
+
+TEST(AtRoundOff, AnEnergyThatHasDoubledByItselfIsStillWatched) {
+  Starts run({Compress::round_off, Water::closed});
+  EXPECT_EQ(run.next({scaling(170, 1.7F), striking(240, 1000)}), 70);
+}
+
+TEST(AtRoundOff, AJumpOfTheSolversOwnRightAfterASaveCostsNoSavedStep) {
+  for (const Water water : {Water::closed, Water::damped}) {
+    Starts run({Compress::round_off, water});
+    EXPECT_EQ(run.next({scaling(200, 3)}), 70);
+    EXPECT_EQ(run.next({scaling(200, 3)}), 0);
+    EXPECT_EQ(run.statistics.steps_given_up, 0);
+  }
+}
+
+TEST(AtRoundOff, AFlipAfterTheLastReportOfASaveIsNotKept) {
+  Starts run({Compress::round_off, Water::damped});
+  const Edit late_flip = [](Lake& lake) {
+    lake.solver.report = [&lake, own = lake.solver.report] {
+      const Energy energy = own();
+      if (world_rank() == 1 && lake.run.steps_done() == 199) lake.v[2000] = 3;
+      return energy;
+    };
+  };
+  EXPECT_EQ(run.next({late_flip}), 70);
+  EXPECT_EQ(run.next(), 0);
+  EXPECT_LT(run.error, 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Runs, Unsummed,
                          testing::Values(Kind{Compress::off, Water::damped},
                                          Kind{Compress::round_off, Water::damped},

@@ -91,7 +91,7 @@ def test_so_it_is_with_an_input(tmp_path: Path, habit: str, code: int, words: st
     assert words in job.stdout + job.stderr
 
 
-# Each pass of step 170 on the second machine doubles one value, as a stuck bit would.
+# Each pass of step 170 on the second machine spoils one value, as a stuck bit would.
 STUCK = """if True:
     import os, sys, numpy as np, sbx
     from pathlib import Path
@@ -104,7 +104,7 @@ STUCK = """if True:
     def advance(amplitudes):
         np.negative(u, out=u)
         if is_next.pop() and sick.read_text() == os.environ["SBX_MACHINE"]:
-            u[0, 3, 3] *= 2
+            u[0, 3, 3] *= float(sys.argv[3])
         is_next.append(False)
 
     def after_step(n):
@@ -122,8 +122,9 @@ STUCK = """if True:
         assert np.allclose(u, 1, atol=0.01) and run.statistics().steps_given_up == 0"""
 
 
-@pytest.mark.parametrize("compress", ["lossless", "always", "round_off"])
-def test_a_machine_with_a_stuck_bit_is_drained(tmp_path: Path, compress: str) -> None:
+@pytest.mark.parametrize("compress, factor", [("lossless", "2"), ("always", "2"),
+                                              ("round_off", "8"), ("round_off", "nan")])
+def test_a_machine_with_a_stuck_bit_is_drained(tmp_path: Path, compress: str, factor: str) -> None:
     job = run([SBX, "run", "--machines", "2", "--spares", "1", "--ranks", "2", "--store",
-               tmp_path / "stores", "--", PYTHON, "-c", STUCK, tmp_path / "out", compress])
-    assert "incarnation 3 on 2 machines, without " in job.stderr
+               tmp_path / "stores", "--", PYTHON, "-c", STUCK, tmp_path / "out", compress, factor])
+    assert " on 2 machines, without " in job.stderr

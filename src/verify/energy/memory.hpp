@@ -2,6 +2,7 @@
 // run is. The format is in docs/formats/checkpoint.md.
 #pragma once
 
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -25,7 +26,10 @@ struct Course {
 struct WatchMemory {
   JumpMemory jumps{};
   Course course{};
-  static auto fields(auto& s) { return std::tie(s.jumps, s.course); }
+  /// By how much the saved state's energy differs from the last reading, if that is known. A step
+  /// may work out its report before the damage is done.
+  double unread_change = HUGE_VAL;
+  static auto fields(auto& s) { return std::tie(s.jumps, s.course, s.unread_change); }
 
   [[nodiscard]] std::vector<std::byte> write() const;
   /// Throws `Exit::halted` if the bytes are malformed.

@@ -44,7 +44,9 @@ std::optional<EnergyReading> EnergyReadings::take_now() {
   in_flight_.pop_front();
   const auto items = summed.totals();
   // An energy that has jumped must not raise its own limit.
-  const double rounding = sum.rounding * std::abs(std::exchange(last_energy_, items[energy]));
+  const double before = std::exchange(last_energy_, items[energy]);
+  const double rounding = sum.rounding * std::abs(before);
+  const bool is_one_step = std::exchange(last_step_, sum.step) == sum.step - 1;
   const auto own_before = std::exchange(last_share_, sum.items[energy]);
   EnergyReading reading{
       .step = sum.step,
@@ -53,12 +55,14 @@ std::optional<EnergyReading> EnergyReadings::take_now() {
       .noise = items[noise] + rounding,
       .resolution = items[is_float] > 0 ? kFloatResolution : kDoubleResolution,
       .has_gap = sum.has_gap,
-      .own_part = own_before ? sum.items[energy] - *own_before - sum.items[net_input] : 0};
+      .focus = {is_one_step ? sum.step : 0, items[energy] - before - items[net_input],
+                own_before ? sum.items[energy] - *own_before - sum.items[net_input] : 0}};
   if (!earlier) return reading;
   if (reading.net_input) *reading.net_input += earlier->net_input.value_or(0);
   reading.noise += earlier->noise;
   reading.has_gap |= earlier->has_gap;
-  reading.own_part += earlier->own_part;
+  if (std::abs(earlier->focus.imbalance) > std::abs(reading.focus.imbalance))
+    reading.focus = earlier->focus;
   return reading;
 }
 

@@ -44,8 +44,11 @@ class EnergyReadings {
   void put_off(const EnergyReading& reading) { put_off_ = reading; }
   /// Waits for the sums in flight, and forgets them.
   void clear();
-  /// After that: the energy that the first reading follows.
-  void follow(double total) { last_energy_ = total; }
+  /// After that: what the first reading follows.
+  void follow(std::int64_t step, double total) {
+    last_step_ = step;
+    last_energy_ = total;
+  }
 
  private:
   enum Item : std::uint8_t { energy, net_input, noise, lacks_input, is_float };
@@ -63,6 +66,7 @@ class EnergyReadings {
   std::deque<std::pair<Steps, comm::LateSum>> in_flight_;
   std::optional<EnergyReading> put_off_;
   double last_energy_ = 0;
+  std::int64_t last_step_ = 0;
   std::optional<double> last_share_;
   bool has_begun_ = false;
 };

@@ -37,28 +37,39 @@ bool is_same(const Setback& then, const Setback& now, Fidelity fidelity) {
          (then.size == now.size || is_alike(then, now, share));
 }
 
+bool is_local(const Sighting& jump) {
+  return jump.spread == Spread::one_rank || jump.spread == Spread::one_value;
+}
+
 bool has_come_again(const Situation& situation, const Sighting& now) {
   int tries = 0;
+  int blamed = 0;
   bool has_same = false;
+  bool has_same_step = false;
   bool are_all_alike = true;
   for (const Sighting& then : situation.earlier) {
     if (!is_jump(then) || !overlap(then, now)) continue;
     ++tries;
+    blamed += is_local(then) ? 1 : 0;
     has_same |= is_same(then, now, situation.fidelity);
+    has_same_step |= now.step > 0 && then.step == now.step;
     are_all_alike &= is_alike(then, now, 0.5);
   }
-  const bool is_local = now.spread == Spread::one_rank;
-  // A stuck bit does come again. A launcher replaces its machine after two failures.
-  if (has_same) return tries >= (is_local && situation.way_back == WayBack::launcher ? 2 : 1);
+  const bool is_last_try = tries >= kMostTries;
+  // A stuck bit does come again. A launcher replaces a machine that has been blamed twice.
+  if (has_same)
+    return !is_local(now) || situation.way_back != WayBack::launcher || blamed >= 2 || is_last_try;
   // Noise, or a solver's own random numbers, make a jump of another size in each try.
-  if (situation.fidelity != Fidelity::lossy) {
-    // Restarts all round alike. Passes in one process do not, and chaos parts them.
-    const bool may_part =
-        situation.fidelity == Fidelity::round_off && situation.way_back == WayBack::no_checkpoint;
-    return tries >= kMostTries && (now.spread == Spread::many_ranks || (may_part && are_all_alike));
+  if (situation.fidelity == Fidelity::lossy) {
+    if (now.cause == Setback::kUnexplained && !is_local(now)) return tries >= 1;
+    return is_last_try && (!is_local(now) || are_all_alike);
   }
-  if (now.cause == Setback::kUnexplained && !is_local) return tries >= 1;
-  return tries >= kMostTries && (!is_local || are_all_alike);
+  if (!is_last_try || now.spread == Spread::one_value || now.cause == Setback::kNotFinite)
+    return false;
+  // Restarts all round alike. Passes in one process do not, and chaos parts them.
+  const bool may_part =
+      situation.fidelity == Fidelity::round_off && situation.way_back == WayBack::no_checkpoint;
+  return now.spread == Spread::many_values || has_same_step || (may_part && are_all_alike);
 }
 
 Remedy remedy_for_jump(const Situation& situation, const Sighting& now) {
@@ -134,18 +145,15 @@ bool is_like_own(const Setback& own, const Setback& jump, double peak_energy) {
 }
 
 Revisit revisit_of(std::span<const Sighting> earlier, std::int64_t steps_done) {
-  int tries = 0;
-  bool is_edge = false;
+  Revisit revisit = Revisit::none;
   for (const Sighting& then : earlier) {
-    if (!is_jump(then)) continue;
-    is_edge |= steps_done == then.first_step || steps_done == then.last_step;
-    if (steps_done <= then.first_step || steps_done > then.last_step) continue;
+    if (!is_jump(then) || steps_done < then.first_step || steps_done > then.last_step) continue;
     // Two energies that are not finite cannot be compared, but their steps and states can.
-    tries += then.cause == Setback::kNotFinite ? kMostTries : 1;
+    if (then.cause == Setback::kNotFinite && steps_done > then.first_step) return Revisit::overflow;
+    const bool is_edge = steps_done == then.first_step || steps_done == then.last_step;
+    revisit = std::max(revisit, is_edge ? Revisit::edge : Revisit::inside);
   }
-  if (tries >= kMostTries) return Revisit::closely;
-  if (is_edge) return Revisit::edge;
-  return tries > 0 ? Revisit::inside : Revisit::none;
+  return revisit;
 }
 
 }  // namespace sbx::run

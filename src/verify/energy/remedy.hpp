@@ -10,12 +10,13 @@
 
 namespace sbx::run {
 
-/// Which ranks hold a jump. A flipped bit strikes one.
-enum class Spread : std::uint8_t { unknown, one_rank, many_ranks };
+/// What holds a jump, as far as that is known. A flipped bit strikes one value.
+enum class Spread : std::uint8_t { unknown, one_rank, many_values, one_value };
 
 /// A setback, as a watch has seen it.
 struct Sighting : Setback {
   Spread spread = Spread::unknown;
+  std::int64_t step = 0;  ///< The very one in which the energy has jumped, if that is known.
 };
 
 /// Who takes a run back to its last checkpoint.
@@ -52,12 +53,13 @@ Setback own_jump(const Setback& jump, double peak_energy);
 /// Whether that record excuses a later `jump`.
 bool is_like_own(const Setback& own, const Setback& jump, double peak_energy);
 
-/// How a run watches a step in which it has seen the energy jump before, so that the tries compare.
+/// How a run watches a step in which it has seen the energy jump before. It reads each, so as to
+/// find the very step, but judges them together, so that the tries compare.
 enum class Revisit : std::uint8_t {
   none,
-  inside,  ///< A reading after it waits for the last of those steps.
-  edge,    ///< A jump began or ended after it, so it is read.
-  closely  ///< It is read and judged by itself.
+  inside,   ///< Its reading waits for the last of those steps.
+  edge,     ///< A jump began or ended after it.
+  overflow  ///< The energy was not finite, and all ranks wait to hear whether it is now.
 };
 
 Revisit revisit_of(std::span<const Sighting> earlier, std::int64_t steps_done);

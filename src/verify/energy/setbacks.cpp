@@ -19,9 +19,13 @@ namespace {
 
 constexpr const char* kFileName = ".sbx-setbacks";
 
-/// The first word has a byte for the cause and one for the spread. The rest of it numbers the
-/// start.
+/// The first word has the cause, the spread, a number for the start, and the very step less the
+/// first.
 using Words = std::array<std::int64_t, 4>;
+
+constexpr int kSpreadShift = 8;
+constexpr int kStartShift = 16;
+constexpr int kStepShift = 36;
 
 struct Note {
   Words words{};
@@ -46,7 +50,9 @@ SetbackNotes::SetbackNotes(const comm::Communicator& comm, const CheckpointOptio
 }
 
 bool SetbackNotes::add(const Sighting& sighting) const {
-  const Words words{sighting.cause | static_cast<std::int64_t>(sighting.spread) << 8 | start_ << 16,
+  const std::int64_t offset = sighting.step > 0 ? sighting.step - sighting.first_step : 0;
+  const Words words{sighting.cause | static_cast<std::int64_t>(sighting.spread) << kSpreadShift |
+                        start_ << kStartShift | offset << kStepShift,
                     sighting.first_step, sighting.last_step,
                     std::bit_cast<std::int64_t>(sighting.size)};
   const Note note{words, checksum_of(words, key_)};
@@ -76,12 +82,14 @@ std::vector<Sighting> SetbackNotes::read() {
     for (const Words& words : found) {
       own.erase(words);
       // Several ranks may have seen the same. The notes of 0.7 and before number no start.
-      const std::int64_t start = words[0] >> 16;
+      const std::int64_t start = words[0] % (std::int64_t{1} << kStepShift) >> kStartShift;
+      const std::int64_t offset = words[0] >> kStepShift;
       if (start > 0 && !starts.insert(start).second) continue;
       start_ = std::max(start_, start + 1);
       all.push_back({{static_cast<std::uint8_t>(words[0]), words[1], words[2],
                       std::bit_cast<double>(words[3])},
-                     static_cast<Spread>(words[0] >> 8)});
+                     static_cast<Spread>(words[0] >> kSpreadShift),
+                     offset > 0 ? words[1] + offset : 0});
     }
   }
   return all;

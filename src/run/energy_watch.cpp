@@ -46,9 +46,12 @@ Revisit Run::Impl::revisit(std::int64_t step) const {
   return how == Revisit::none || how == Revisit::overflow || !is_summed() ? how : Revisit::none;
 }
 
+// A jump of the solver's own excuses its like from then on, which must not hide a flipped bit.
 void Run::Impl::note_shape(std::int64_t step) {
-  const bool is_needed = revisit(step) != Revisit::none || revisit(step + 1) != Revisit::none;
-  is_needed&& is_energy_watched() ? watch_.shapes.note(step, state_) : watch_.shapes.pause();
+  const bool is_retried = revisit(step) != Revisit::none || revisit(step + 1) != Revisit::none;
+  const bool is_needed = is_retried || (has_recorded(Setback::kUnbalanced) && !is_summed());
+  if (!is_needed || !is_energy_watched()) return watch_.shapes.pause();
+  watch_.shapes.note(step, state_, is_retried);
 }
 
 // Test steps lose the net input since the last reading.

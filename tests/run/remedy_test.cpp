@@ -57,6 +57,7 @@ TEST(Remedy, AStateIsKeptOnlyIfItsJumpIsNoDamage) {
   const auto at = [](std::int64_t step, Spread spread, double size = 1) {
     return Sighting{jump(size), spread, step};
   };
+  const auto on = [](int machine) { return Sighting{jump(1), one_value, 110, machine}; };
   const std::vector in_step{jump(1.1), at(110, one_rank, 0.9), at(110, one_rank, 1.2)};
   expect_table({
       {"the first", {}, jump(1), go_back},
@@ -64,13 +65,12 @@ TEST(Remedy, AStateIsKeptOnlyIfItsJumpIsNoDamage) {
       {"the same in other steps", {jump(1, unknown, 132)}, jump(1), go_back},
       {"nearly the same", {jump(1.0005)}, jump(1), go_back},
       {"the same but for round-off", {jump(1.0005)}, jump(1), adopt, launcher, round_off},
-      {"a stuck bit, perhaps", {local}, local, go_back},
-      {"the same on another machine", {local, local}, local, adopt},
-      {"no machine will be replaced", {local}, local, adopt, user},
+      {"a stuck bit, perhaps", {jump(1)}, on(1), go_back},
+      {"still on that machine", {jump(1), on(1), on(1), on(1)}, on(1), go_back},
+      {"the same on another machine", {jump(1), on(1), on(1)}, on(2), adopt},
+      {"no rank can be moved", {local}, local, adopt},
       {"four like flips", like, local, go_back},
       {"four like flips that have spread", like, jump(1), go_back},
-      {"a stuck bit that was not found at first", {jump(1), local}, local, go_back},
-      {"a stuck bit, with no other machine", {jump(1), jump(1), local}, local, adopt},
       {"four flips in the very same step", in_step, at(110, one_value), go_back},
       {"a random jump in the very same step", in_step, at(110, one_rank), adopt},
       {"a small flip in another step", in_step, at(111, one_rank), go_back},
@@ -93,6 +93,15 @@ TEST(Remedy, AJumpOfTheSolversOwnExcusesOnlyItsLike) {
   expect_table({
       {"a like share", {}, later(0.1), excuse, launcher, exact, 0, loss},
       {"a larger share", {}, later(0.2), go_back, launcher, exact, 0, loss},
+      {"a lone value", {}, jump(0.1, one_value, 500), go_back, launcher, exact, 0, loss},
+      {"as before",
+       {jump(-0.5, one_value)},
+       jump(0.1, one_value, 500),
+       excuse,
+       launcher,
+       exact,
+       0,
+       loss},
       {"lossy steps", {}, later(0.1), go_back, launcher, lossy, 0, loss},
       {"an overflow", {}, overflow(500, 0), go_back, launcher, exact, 0, loss},
       {"four times the new peak", {}, later(3), go_back, launcher, exact, 0, ignition},

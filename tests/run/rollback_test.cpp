@@ -151,7 +151,8 @@ TEST_P(Unsummed, NoNumberOfOverflowsIsKept) {
 TEST_P(Unsummed, AJumpOfTheSolversOwnLeavesTheWatchOn) {
   const Edit own = scaling(130, 3);
   EXPECT_EQ(run.next({own}), 70);
-  EXPECT_EQ(run.next({own, striking(320, 1000)}), 70);
+  // With a net input, that is less than the solver has done.
+  EXPECT_EQ(run.next({own, striking(320, GetParam().water == Water::damped ? 15 : 1000)}), 70);
   EXPECT_EQ(run.next({own}), 0);
   EXPECT_EQ(run.statistics.steps_given_up, 0);
 }

@@ -103,7 +103,7 @@ STUCK = """if True:
 
     def advance(amplitudes):
         np.negative(u, out=u)
-        if is_next.pop() and sick.read_text() == os.environ["SBX_MACHINE"]:
+        if is_next.pop() and comm.rank == 1 and sick.read_text() == os.environ["SBX_MACHINE"]:
             u[0, 3, 3] *= float(sys.argv[3])
         is_next.append(False)
 
@@ -128,3 +128,17 @@ def test_a_machine_with_a_stuck_bit_is_drained(tmp_path: Path, compress: str, fa
     job = run([SBX, "run", "--machines", "2", "--spares", "1", "--ranks", "2", "--store",
                tmp_path / "stores", "--", PYTHON, "-c", STUCK, tmp_path / "out", compress, factor])
     assert " on 2 machines, without " in job.stderr
+
+
+def test_with_no_spare_its_ranks_change_places(tmp_path: Path) -> None:
+    job = run([SBX, "run", "--machines", "2", "--ranks", "2", "--store", tmp_path / "stores", "--",
+               PYTHON, "-c", STUCK, tmp_path / "out", "lossless", "8"])
+    assert "the solver does that itself" not in job.stderr
+
+
+def test_a_jump_that_follows_its_rank_is_the_solvers_own(tmp_path: Path) -> None:
+    own = STUCK.replace(' and sick.read_text() == os.environ["SBX_MACHINE"]', "")
+    own = own.replace("np.allclose(u, 1, atol=0.01)", "round(u.max()) == 1 + 7 * comm.rank")
+    job = run([SBX, "run", "--machines", "2", "--ranks", "2", "--store", tmp_path / "stores", "--",
+               PYTHON, "-c", own, tmp_path / "out", "round_off", "8"])
+    assert "the solver does that itself" in job.stderr

@@ -9,6 +9,7 @@
 
 #include "launch/membership/choice.hpp"
 #include "launch/membership/seating.hpp"
+#include "pulse/page.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::launch {
@@ -351,6 +352,18 @@ bool set_aside_slowest(const Settings& settings, const Knowledge& known,
   return chosen > 0;
 }
 
+/// A stuck bit stays on its machine, and a solver's own jump follows the rank. So the ranks can
+/// tell them apart only after a move, also if the job cannot do without that machine.
+void move_ranks_off_suspect(const Knowledge& known, View& next) {
+  const Report& report = known.report;
+  if (!known.view_is_history() && report.incarnation == known.view.round &&
+      report.trouble == Trouble::unfit &&
+      report.cause.find(pulse::kHasChangedAValue) != std::string::npos &&
+      known.view.suspects.contains(report.where) && next.active.contains(report.where) &&
+      !known.view.moved.contains(report.where))
+    next.moved.insert(report.where);
+}
+
 /// At a job's first start: those that made the last save, or all if there is none.
 MemberSet proven_by_pieces(const RollCall& roll_call, const MemberSet& active) {
   if (roll_call.tiers.empty()) return active;
@@ -458,6 +471,7 @@ std::optional<Proposal> decide(const Settings& settings, const Knowledge& known,
   if (next.active.size() == 0) return std::nullopt;
   if (goes_on && set_aside_slowest(settings, known, slowest, next))
     choose_active(settings, known, named, machines_needed(settings, known), next);
+  move_ranks_off_suspect(known, next);
   if (known.view_is_history()) next.proven = proven_by_pieces(known.roll_call, next.active);
   Proposal proposal;
   proposal.round = round;

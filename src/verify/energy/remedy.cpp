@@ -43,22 +43,21 @@ bool is_local(const Sighting& jump) {
 
 bool has_come_again(const Situation& situation, const Sighting& now) {
   int tries = 0;
-  int blamed = 0;
+  bool has_moved = false;
   bool has_same = false;
   bool has_same_step = false;
   bool are_all_alike = true;
   for (const Sighting& then : situation.earlier) {
     if (!is_jump(then) || !overlap(then, now)) continue;
     ++tries;
-    blamed += is_local(then) ? 1 : 0;
+    has_moved |= then.machine > 0 && then.machine != now.machine;
     has_same |= is_same(then, now, situation.fidelity);
     has_same_step |= now.step > 0 && then.step == now.step;
     are_all_alike &= is_alike(then, now, 0.5);
   }
   const bool is_last_try = tries >= kMostTries;
-  // A stuck bit does come again. A launcher replaces a machine that has been blamed twice.
-  if (has_same)
-    return !is_local(now) || situation.way_back != WayBack::launcher || blamed >= 2 || is_last_try;
+  // A stuck bit does come again, but only on its machine. Two blames take the ranks off that.
+  if (has_same) return now.machine == 0 || has_moved;
   // Noise, or a solver's own random numbers, make a jump of another size in each try.
   if (situation.fidelity == Fidelity::lossy) {
     if (now.cause == Setback::kUnexplained && !is_local(now)) return tries >= 1;
@@ -72,10 +71,20 @@ bool has_come_again(const Situation& situation, const Sighting& now) {
   return now.spread == Spread::many_values || has_same_step || (may_part && are_all_alike);
 }
 
+// A solver that has changed many values excuses no lone one.
+bool is_habit(const Situation& situation, const Sighting& now) {
+  return std::ranges::any_of(situation.recorded, [&](const Setback& own) {
+    const auto was_lone = [&](const Sighting& then) {
+      return then.spread == Spread::one_value && overlap(then, own);
+    };
+    return is_like_own(own, now, situation.peak_energy) &&
+           (now.spread != Spread::one_value || std::ranges::any_of(situation.earlier, was_lone));
+  });
+}
+
 Remedy remedy_for_jump(const Situation& situation, const Sighting& now) {
   const bool is_lossy = situation.fidelity == Fidelity::lossy;
-  const auto excuses = [&](auto& own) { return is_like_own(own, now, situation.peak_energy); };
-  if (!is_lossy && std::ranges::any_of(situation.recorded, excuses)) return Remedy::excuse;
+  if (!is_lossy && is_habit(situation, now)) return Remedy::excuse;
   if (has_come_again(situation, now)) return is_lossy ? Remedy::start_over : Remedy::adopt;
   // Noise that is louder than its price looks the same, and must not end the job.
   if (is_lossy && now.cause == Setback::kUnexplained && situation.way_back != WayBack::launcher)

@@ -17,6 +17,7 @@ enum class Spread : std::uint8_t { unknown, one_rank, many_values, one_value };
 struct Sighting : Setback {
   Spread spread = Spread::unknown;
   std::int64_t step = 0;  ///< The very one in which the energy has jumped, if that is known.
+  int machine = 0;  ///< The one that was blamed, from 1 on, if the launcher can move its ranks.
 };
 
 /// Who takes a run back to its last checkpoint.

@@ -19,13 +19,20 @@ namespace {
 
 constexpr const char* kFileName = ".sbx-setbacks";
 
-/// The first word has the cause, the spread, a number for the start, and the very step less the
-/// first.
 using Words = std::array<std::int64_t, 4>;
 
-constexpr int kSpreadShift = 8;
-constexpr int kStartShift = 16;
-constexpr int kStepShift = 36;
+/// Some bits of the first word. The cause has its lowest byte.
+struct Bits {
+  int first;
+  int count;
+  [[nodiscard]] std::int64_t put(std::int64_t value) const { return (value & mask()) << first; }
+  [[nodiscard]] std::int64_t get(std::int64_t word) const { return word >> first & mask(); }
+  [[nodiscard]] std::int64_t mask() const { return (std::int64_t{1} << count) - 1; }
+};
+constexpr Bits kSpread{8, 2};
+constexpr Bits kMachine{10, 13};
+constexpr Bits kStart{23, 18};
+constexpr Bits kStepAfterFirst{41, 22};
 
 struct Note {
   Words words{};
@@ -51,10 +58,10 @@ SetbackNotes::SetbackNotes(const comm::Communicator& comm, const CheckpointOptio
 
 bool SetbackNotes::add(const Sighting& sighting) const {
   const std::int64_t offset = sighting.step > 0 ? sighting.step - sighting.first_step : 0;
-  const Words words{sighting.cause | static_cast<std::int64_t>(sighting.spread) << kSpreadShift |
-                        start_ << kStartShift | offset << kStepShift,
-                    sighting.first_step, sighting.last_step,
-                    std::bit_cast<std::int64_t>(sighting.size)};
+  const Words words{
+      sighting.cause | kSpread.put(static_cast<int>(sighting.spread)) |
+          kMachine.put(sighting.machine) | kStart.put(start_) | kStepAfterFirst.put(offset),
+      sighting.first_step, sighting.last_step, std::bit_cast<std::int64_t>(sighting.size)};
   const Note note{words, checksum_of(words, key_)};
   bool is_written = false;
   for (const auto& path : files_) {
@@ -82,14 +89,15 @@ std::vector<Sighting> SetbackNotes::read() {
     for (const Words& words : found) {
       own.erase(words);
       // Several ranks may have seen the same. The notes of 0.7 and before number no start.
-      const std::int64_t start = words[0] % (std::int64_t{1} << kStepShift) >> kStartShift;
-      const std::int64_t offset = words[0] >> kStepShift;
+      const std::int64_t start = kStart.get(words[0]);
+      const std::int64_t offset = kStepAfterFirst.get(words[0]);
       if (start > 0 && !starts.insert(start).second) continue;
       start_ = std::max(start_, start + 1);
       all.push_back({{static_cast<std::uint8_t>(words[0]), words[1], words[2],
                       std::bit_cast<double>(words[3])},
-                     static_cast<Spread>(words[0] >> kSpreadShift),
-                     offset > 0 ? words[1] + offset : 0});
+                     static_cast<Spread>(kSpread.get(words[0])),
+                     offset > 0 ? words[1] + offset : 0,
+                     static_cast<int>(kMachine.get(words[0]))});
     }
   }
   return all;

@@ -10,30 +10,37 @@ namespace {
 /// A sound step's largest change is under so many times its second, and that of the step before.
 constexpr double kStandsOut = 2;
 
-/// The largest change of a value, and the second.
+/// A run reads its energy far more often.
+constexpr std::size_t kMostShapes = 4096;
+
+/// The largest change of a value, and the second. With nothing `before`, they were all 0.
 template <class T>
 std::pair<double, double> largest_changes(std::span<T> now, const std::vector<T>& before) {
   double first = 0;
   double second = 0;
   for (std::size_t i = 0; i < now.size(); ++i) {
-    if (!std::isfinite(before[i])) continue;
-    const double change = std::isfinite(now[i]) ? std::abs(double{now[i]} - before[i]) : HUGE_VAL;
-    second = std::max(second, std::min(first, change));
-    first = std::max(first, change);
+    const double was = before.empty() ? 0 : before[i];
+    const double change = std::abs(now[i] - was);
+    if (change <= second || !std::isfinite(was)) continue;
+    const double size = std::isfinite(change) ? change : HUGE_VAL;
+    second = std::min(first, size);
+    first = std::max(first, size);
   }
   return {first, second};
 }
 
 }  // namespace
 
-void StepShapes::note(std::int64_t steps_done, State& state) {
+void StepShapes::note(std::int64_t steps_done, State& state, bool keeps_copy) {
+  if (std::exchange(has_copies_, keeps_copy) != keeps_copy) pause();
   arrays_.resize(state.size());
-  Shape& shape = shapes_[steps_done] = Shape::plain;
+  Shape shape = Shape::plain;
   state.for_each([&]<class T>(std::span<T> values, std::size_t array) {
     Copy& copy = arrays_[array];
-    if (const auto* before = std::get_if<std::vector<T>>(&copy.values);
-        before != nullptr && !before->empty() && before->size() == values.size()) {
-      const auto [first, second] = largest_changes(values, *before);
+    if (!std::holds_alternative<std::vector<T>>(copy.values)) copy.values = std::vector<T>();
+    auto& before = std::get<std::vector<T>>(copy.values);
+    if (!keeps_copy || before.size() == values.size()) {
+      const auto [first, second] = largest_changes(values, before);
       const double usual = std::exchange(copy.largest_change, first);
       if (first > kStandsOut * std::max(second, usual)) {
         shape = Shape::lone;
@@ -41,13 +48,15 @@ void StepShapes::note(std::int64_t steps_done, State& state) {
         shape = std::max(shape, Shape::broad);
       }
     }
-    copy.values.emplace<std::vector<T>>(values.begin(), values.end());
+    if (keeps_copy) before.assign(values.begin(), values.end());
   });
+  if (shape != Shape::plain) shapes_[steps_done] = shape;
+  if (shapes_.size() > kMostShapes) shapes_.erase(shapes_.begin());
 }
 
-Shape StepShapes::around(std::int64_t step) const {
+Shape StepShapes::among(std::int64_t first_step, std::int64_t last_step) const {
   Shape shape = Shape::plain;
-  for (auto each = shapes_.lower_bound(step - 1); each != shapes_.upper_bound(step); ++each)
+  for (auto each = shapes_.lower_bound(first_step); each != shapes_.upper_bound(last_step); ++each)
     shape = std::max(shape, each->second);
   return shape;
 }

@@ -1,5 +1,4 @@
-// Tells a flipped bit from a solver's own jump by what a step has changed. It holds a copy of the
-// state, so a run uses it only in steps that it takes again. Not collective.
+// Tells a flipped bit from a solver's own jump by what a step has changed. Not collective.
 #pragma once
 
 #include <cstdint>
@@ -20,12 +19,13 @@ enum class Shape : std::uint8_t {
 
 class StepShapes {
  public:
-  /// After consecutive steps.
-  void note(std::int64_t steps_done, State& state);
+  /// After consecutive steps. With no copy of the state, it goes by the values and not by their
+  /// changes, and so sees only one that has become the largest by far.
+  void note(std::int64_t steps_done, State& state, bool keeps_copy);
   /// Frees the copy.
   void pause() { arrays_.clear(); }
-  /// The more telling of that step's and the one's before, since a report may lag.
-  [[nodiscard]] Shape around(std::int64_t step) const;
+  /// The most telling of these steps', both included.
+  [[nodiscard]] Shape among(std::int64_t first_step, std::int64_t last_step) const;
 
  private:
   struct Copy {
@@ -34,7 +34,8 @@ class StepShapes {
   };
 
   std::vector<Copy> arrays_;
-  std::map<std::int64_t, Shape> shapes_;
+  std::map<std::int64_t, Shape> shapes_;  ///< Those of late that were not plain.
+  bool has_copies_ = false;
 };
 
 }  // namespace sbx::run

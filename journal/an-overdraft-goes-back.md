@@ -1,6 +1,6 @@
 # An overdraft goes back to the last checkpoint
 
-Written by a model. The code is `go_back_for_overdraft` in `src/run/rollback.cpp`.
+Written by a model. The code is `go_back_for_overdraft` in `src/run/rollback.cpp`. Since 0.8 [one decision](damage-does-not-repeat.md) counts the tries.
 
 ## The problem
 

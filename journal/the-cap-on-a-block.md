@@ -56,4 +56,29 @@ Times fewer bytes than raw, under `compress = "always"` with a machine for each 
 
 The two rules were not measured apart. Nor was the time: the transform that moved no longer overlaps with the link.
 
-Only the star sets a cap. Plain transposes, symbols that are not smooth, and blocks too thin for the star have only their declared bounds.
+## Every whole block, from the first step
+
+Until 0.8 only the star set a cap, and only once the energy had lasted. The manual had been given those exceptions in place of a fix.
+
+**The wait.** It saved a sixth of the bytes of a shot's first 200 steps, and could last 132 steps where 50 were stated. A stretch that begins anew when the energy doubles would never end for an energy that swings, so the wait is gone. On 48 x 32 x 32 and 1,200 steps, the ratio fell from 22.7 to 22.3.
+
+**Blocks whose values are not known beforehand:** those of transposes, and the modes of a block so thin that they are all of it.
+
+| Option | Verdict |
+| --- | --- |
+| Cap each block by its own rms, over the root of the number of blocks | Exact and local, but a quiet block would go nearly losslessly. Not built |
+| Sum the squares before coding | The blocks of a later leg are made while earlier ones travel. Not built |
+| Guess from the last use, and send a block raw if it misses | One of ten exchanges that were read had a raw block |
+| **Guess, code a block again if it misses, and check by a sum afterwards** | Chosen. A use whose guess was too high is taken again, before any result is handed over |
+
+These are `sbx-wave` on two machines for 1,200 steps, each run once.
+
+| Planes a machine | Way | Worst block, before and after | Ratio, before and after |
+| --- | --- | --- | --- |
+| 1 | `fft` | 1.2e-3, 1.5e-4 | 5.3, 4.2 |
+| 2 | `fft` | 1.2e-4, 1.2e-4 | 6.95, 6.97 |
+| 8 | `fft` | 1.4e-4, 1.4e-4 | 12.3, 12.3 |
+| 4, on a flat grid | `transposes` | 4.1e-3, 1.5e-4 | 7.7, 5.3 |
+
+Such a use also takes one pass over what it sends, and waits for one sum. A standing wave had about one use in 35 taken again. The time was not measured.
+These blocks go by the rms of what their exchange sends. Spectra, and the modes of thicker blocks, have only their declared bounds.

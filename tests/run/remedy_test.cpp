@@ -102,6 +102,7 @@ TEST(Remedy, AJumpOfTheSolversOwnExcusesOnlyItsLike) {
        exact,
        0,
        loss},
+      {"an explosion", {}, overflow(135, 0), adopt, launcher, exact, 0, ignition},
       {"lossy steps", {}, later(0.1), go_back, launcher, lossy, 0, loss},
       {"an overflow", {}, overflow(500, 0), go_back, launcher, exact, 0, loss},
       {"four times the new peak", {}, later(3), go_back, launcher, exact, 0, ignition},

@@ -10,6 +10,7 @@ namespace {
 constexpr int kMostTries = 3;
 /// A solver that has made a jump may make others of up to so many times its share of the peak.
 constexpr double kOwnJumpsRise = 3;
+constexpr std::int64_t kStepsOfABurst = 8;
 /// The energy is booked at other steps in each start, and so is an overdraft.
 constexpr std::int64_t kStepsOfAnOverdraft = 64;
 
@@ -71,20 +72,27 @@ bool has_come_again(const Situation& situation, const Sighting& now) {
   return now.spread == Spread::many_values || has_same_step || (may_part && are_all_alike);
 }
 
-// A solver that has changed many values excuses no lone one.
-bool is_habit(const Situation& situation, const Sighting& now) {
+/// Whether any jump that the solver has made itself `is_like` this one. One that has changed many
+/// values excuses no lone one.
+bool is_known(const Situation& situation, const Sighting& now, const auto& is_like) {
   return std::ranges::any_of(situation.recorded, [&](const Setback& own) {
     const auto was_lone = [&](const Sighting& then) {
       return then.spread == Spread::one_value && overlap(then, own);
     };
-    return is_like_own(own, now, situation.peak_energy) &&
+    return own.cause == Setback::kUnbalanced && own.size > 0 && is_like(own) &&
            (now.spread != Spread::one_value || std::ranges::any_of(situation.earlier, was_lone));
   });
 }
 
 Remedy remedy_for_jump(const Situation& situation, const Sighting& now) {
   const bool is_lossy = situation.fidelity == Fidelity::lossy;
-  if (!is_lossy && is_habit(situation, now)) return Remedy::excuse;
+  const auto is_habit = [&](auto& own) { return is_like_own(own, now, situation.peak_energy); };
+  // An unstable solver would else go back for each step of its explosion.
+  const auto goes_on = [&](auto& own) {
+    return own.last_step <= now.first_step && now.last_step <= own.last_step + kStepsOfABurst;
+  };
+  if (!is_lossy && is_known(situation, now, is_habit)) return Remedy::excuse;
+  if (!is_lossy && is_known(situation, now, goes_on)) return Remedy::adopt;
   if (has_come_again(situation, now)) return is_lossy ? Remedy::start_over : Remedy::adopt;
   // Noise that is louder than its price looks the same, and must not end the job.
   if (is_lossy && now.cause == Setback::kUnexplained && situation.way_back != WayBack::launcher)
@@ -148,7 +156,6 @@ Setback own_jump(const Setback& jump, double peak_energy) {
 }
 
 bool is_like_own(const Setback& own, const Setback& jump, double peak_energy) {
-  if (own.cause != Setback::kUnbalanced) return false;
   if (jump.cause == Setback::kNotFinite) return std::isinf(own.size);
   return std::isfinite(own.size) && std::abs(jump.size) < kOwnJumpsRise * own.size * peak_energy;
 }

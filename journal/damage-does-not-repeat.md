@@ -1,0 +1,58 @@
+# Damage does not repeat
+
+Written by a model. The decision is `remedy_for` in `src/verify/energy/remedy.cpp`, and its table is `tests/run/remedy_test.cpp`.
+
+## The problem
+
+0.7 had four causes for going back, each with its own rule for retries. Any two jumps within a factor of two, or any two that were not finite, passed for the solver's own. The run then kept the jumped state, and ended its watch.
+With one machine that flipped a bit every 100 steps, 10 of 12 lossy jobs of a model tester gave 0 with errors from 0.02 to 3e24. Each start was also blind for four readings, and the fourth changed array of a run gave 64.
+
+## The rule
+
+A run that sees something goes back, and compares. One function takes the earlier sightings and the new one, and gives one of seven remedies. A jumped state is kept only on evidence that the solver made it:
+
+| Evidence | How it is got |
+| --- | --- |
+| The same size in the same steps: to 1e-5 if exact, and 1e-3 at round-off | The next try reads the energy at the same two steps, and ends its sums there. A restart's noise depends only on its checkpoint, so even a chaotic solver repeats |
+| On another machine, if the jump lies on one rank | Two blames drain the machine. With no spare, `sbx node` swaps its ranks with another's |
+| For a solver with random numbers: a fourth time, in the very same step, and not in one value | A retry reads each step of the jump, and compares the state with a copy from the step before |
+| For an energy that is not finite: the same step, and the same sum of the state's squares | The ranks wait for each reading in those steps |
+
+Lossy steps are given up on less, since nothing is kept: the same size to 1%, or a fourth like jump. The exact pass is still summed.
+
+A jump of the solver's own excuses later ones of up to three times its share of the peak. From then on each step looks for a value that has become the largest by far, which is never excused unless the solver's own jump was one too.
+
+A change between steps is told from an edit by a parity, which the run takes only after a first change. One flipped bit goes back, unless it is the same bit at the same step for the third time. Anything else is refused at the same step again, after as many steps of a start four times, or for the fourth time with no save between.
+
+The checkpoint has the watch's state, as `sbx.watch`, so a restart's first step is judged. A new run judges its first readings two readings late, when it is clear whether the solver goes on like that.
+
+## What lost
+
+| Option | Result |
+| --- | --- |
+| A prototype: like sizes to 0.1%, a fourth like jump counts too, and the limit becomes 8 times the jump | It closed the six scripts, and 11 of 12 random jobs ended right. But it kept four like flips, and had four new bugs. It saved only part of the watch, so a resume took an ignition for damage, and that false alarm then hid a flip. Its limit was absolute, so a swelling wave gave 70 for ever. And it replayed steps that were known not to be linear |
+| Take the step again in the same process | A run at round-off may take no test step. Nor does it show a step that acts on a flag of its program's |
+| Call `energy` on the restored state, in place of storing the last reading | A solver with no test steps may not have its work arrays yet. Not built |
+| Blame the rank that has most of the jump's energy | It is still the rule in a first try, and for sums. A tester's stuck bit in a box's first plane had spread by the reading, so nobody was blamed, and the second try kept it: 570% off |
+| Keep a jump on one rank at its third time, since the launcher has moved the rank by then | With no spare it had not: 82% off |
+| Keep a fourth jump of another size only if several ranks have it | A random slip on one rank gave 70 for ever, where 0.7 finished |
+| Every rank whose energy overflows blames its machine | An FFT spreads a NaN to all of them |
+| Give each pass in one process the first pass's noise | I reset the dither and the coders, and the passes still parted in their second step, since the operators also round their constants anew in each. So there a fourth like jump that is not one value counts |
+| Refuse a change that comes after as many steps of each start | The script with four flips has just that rhythm. Hence the parity |
+
+## Costs
+
+- A lossy run that meets no damage takes no more test steps.
+- At round-off, a new run reads its energy in its first few silent steps, at each power of two, and when its sources fall silent. With a report, each save takes one more energy.
+- In the steps of a jump, a retry takes one energy and one pass over the state in each step, and holds one more copy of the state.
+- After a jump of the solver's own, each step reads the state once more, and one save comes early.
+- Under `sbx node`, a solver's own jump on one rank costs two or three restarts where 0.7 took one, and may drain a sound machine for five minutes. So does each later one that is three times as large. An unstable solver took four starts to its NaN.
+- An exact pass after repeats takes the sums' test steps and memory.
+
+## What is left
+
+- Under other launchers than `sbx node`, or on one machine, no rank can be moved. A bit that sticks in the same step and value twice then passes for the solver's own.
+- So it does anywhere if it neither stands out among the step's changes nor shows in one rank's energy. Four such small flips in the very same step pass too.
+- A run's first step is not judged. Its second is only for a fourfold rise, since a scheme's first step may be of another kind.
+- At round-off, a save that only `save_next` asks for has no report. If the run is killed right after it, the steps since the last reading stay unjudged.
+- A solver whose own jump is in one value, and has another size in each try, never gets past it.

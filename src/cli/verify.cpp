@@ -11,6 +11,7 @@
 #include "series/steps.hpp"
 #include "store/run_archive.hpp"
 #include "store/store_finder.hpp"
+#include "store/tape_marker.hpp"
 
 namespace sbx::cli {
 namespace {
@@ -130,7 +131,8 @@ NamedArchive look_at_named_archive(const Catalog& catalog, const std::vector<Pat
     return std::ranges::mismatch(folder, archive).in1 == folder.end();
   };
   const bool may_be_lost = !catalog.has_archive() && std::ranges::any_of(searched, has_it);
-  if (!may_be_lost && !exists(archive / checkpoint::kMovedName, ignored)) return {};
+  if (!may_be_lost && !is_marked_as_moved(checkpoint::Store(*files, archive), last->run()))
+    return {};
   const auto kind =
       look_at_archive(*files, *last, checkpoint::Mending::nothing, {.enough_bytes = 0}).kind;
   return {may_be_lost && kind > ArchiveState::Kind::moved ? archive : Path(),

@@ -7,6 +7,8 @@
 namespace sbx::checkpoint {
 
 inline constexpr const char* kEarlierFolder = "earlier";
+/// An empty file in the place of a removed run, until machines have brought all its pieces.
+inline constexpr const char* kRescuingName = "rescuing";
 
 Path place_aside(const Path& archive, std::uint64_t run);
 /// With no `SBX_STORE` a copy has its original's id, so this stands in the place of RUN.
@@ -19,7 +21,11 @@ std::string find_set_aside(const Store& archive, std::uint64_t run);
 std::string find_by_key(const Store& archive, std::uint64_t run, const Incarnation& marked,
                         std::uint64_t key);
 /// Gives an archive with no checkpoint those of a run in the archive `source`, or set aside there,
-/// as links where it can. Returns whether there were any.
-bool copy_run(const Store& archive, const Path& source, std::uint64_t run);
+/// as links where it can. Only those count that lack no file and are of this problem. Returns
+/// whether there were any.
+bool copy_run(const Store& archive, const Path& source, std::uint64_t run,
+              const std::string& fingerprint);
+/// Undoes that, unless a later start has the archive. Returns whether it did.
+bool remove_copied_run(const Store& archive);
 
 }  // namespace sbx::checkpoint

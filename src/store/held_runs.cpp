@@ -8,6 +8,7 @@
 #include "store/debt_notes.hpp"
 #include "store/holdings.hpp"
 #include "store/store_finder.hpp"
+#include "store/tape_marker.hpp"
 
 namespace sbx::checkpoint {
 namespace {
@@ -123,7 +124,7 @@ void assign_archive(FileSystem& files, const HeldRun& run, const Path& archive) 
       !archive.empty() && run.archive().native().starts_with((archive / "").native());
   if (run.is_occupied || run.archive() == archive || is_inside) return;
   const auto is_on_tape = [&](const Path& place) {
-    return !place.empty() && files.status_of(place / kMovedName);
+    return !place.empty() && is_marked_as_moved(Store(files, place), run.run());
   };
   const bool is_there = !archive.empty() && files.status_of(archive / kCheckpointsFolder) &&
                         Store(files, archive).owner().value_or(Incarnation{}).run() == run.run();
@@ -142,17 +143,12 @@ bool note_archived(FileSystem& files, const HeldRun& run) {
   if (run.roster.archive.empty() || !run.has_ended() || run.is_occupied || run.is_earlier_result ||
       Store(files, run.root).owner() != run.writer)
     return false;
+  outdate_marker(Store(files, run.archive()), run.run());
   Roster roster = run.roster;
   roster.archived_in = std::exchange(roster.archive, {});
   roster.archived = run.id;
   amend_roster(files, run, roster);
   return true;
-}
-
-void forget_move(const Store& archive) {
-  if (!archive.files().status_of(archive.root() / kMovedName)) return;
-  archive.files().remove(archive.root() / kMovedName);
-  archive.files().sync_folder(archive.root());
 }
 
 std::optional<HeldRun> held_run(const Store& store, ReadStage read_stage) {

@@ -380,7 +380,10 @@ Survey::Survey(const std::vector<Path>& paths, const char* marker, SetAside asid
   }
   const auto files = posix_file_system();
   Group stores;
-  for (const Path& root : roots) stores.push_back(examine(*files, root));
+  for (const Path& root : roots) {
+    Found store = examine(*files, root);
+    if (store.reach >= 0 || !has(root, kRescuingName)) stores.push_back(std::move(store));
+  }
   for (Group& group : group_by_id(stores)) {
     if (has_never_begun(*files, group)) continue;
     for (const Group& part : split_copies(std::move(group))) {

@@ -99,9 +99,20 @@ def test_half_a_rescue_goes_once_the_archive_is_back(tmp_path: Path) -> None:
     shutil.move(tmp_path / "archives/first/earlier", tmp_path / "away-a")
     for place in "first", "archives/first":
         (tmp_path / f"away-{place[0]}").rename(tmp_path / place)
-    sbx("verify", tmp_path / "archives", code=1)
-    start(ON + SHOTS, tmp_path, "04", "last")
     sbx("verify", tmp_path / "archives")
+    assert list(tmp_path.glob("archives/first/earlier/*"))
+    start(ON + SHOTS, tmp_path, "04", "last")
+    assert not list(tmp_path.glob("archives/first/earlier/*"))
+
+
+def test_a_machine_that_left_a_removed_run_early_fails_no_job(tmp_path: Path) -> None:
+    for machines, steps in ("012", 10), ("1234", 20):
+        start(ON + COUNTER, tmp_path, machines, "out", steps, -1, "checkpoint_archive=archive",
+              machines=len(machines))
+    for place in "out", "archive":
+        shutil.rmtree(tmp_path / place)
+    for machines in "45", "05":
+        start(ON + SHOTS, tmp_path, machines, "next" + machines)
 
 
 def test_a_start_that_is_killed_as_it_signs_the_archive_binds_no_machines(

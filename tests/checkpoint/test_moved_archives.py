@@ -60,6 +60,17 @@ def test_a_marker_says_nothing_of_later_steps(tmp_path: Path, is_left_by_0_7: bo
     assert archived_step(tmp_path, "archive") == 20
 
 
+def test_but_it_stays_good_for_a_run_that_has_left_the_archive_to_another(tmp_path: Path) -> None:
+    shot(tmp_path, "first", 10)
+    shutil.rmtree(tmp_path / "archive/checkpoints")
+    (tmp_path / "archive/moved").touch()
+    shot(tmp_path, "second", 20, fingerprint="second")
+    shutil.rmtree(tmp_path / "archive/checkpoints")
+    start(SHOTS, tmp_path, "next")
+    assert archived_step(tmp_path, "archive") == 20
+    assert not (tmp_path / "archive/earlier").exists()
+
+
 def test_a_run_that_a_later_job_has_archived_may_go_to_tape(tmp_path: Path) -> None:
     end_unarchived(tmp_path, "out", 10)
     start(SHOTS, tmp_path, "next")

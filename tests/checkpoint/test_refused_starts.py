@@ -7,7 +7,7 @@ import pytest
 
 from tests.checkpoint.folders import COUNTER, exported, start
 from tests.checkpoint.test_finished_jobs import SHOTS
-from tests.support.mpirun import declared, needs_open_mpi
+from tests.support.mpirun import declared, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 ARCHIVE = "checkpoint_archive=archive"
@@ -31,6 +31,40 @@ def test_a_run_on_tape_stays_there(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "shot", 10, -1, ARCHIVE, code=64)
     start(SHOTS, tmp_path, "next")
     assert not list(tmp_path.glob("archive/**/*.piece"))
+
+
+def test_a_moved_archive_keeps_its_new_place(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "shot", 20, -1, ARCHIVE)
+    shutil.rmtree(tmp_path / "stores")
+    (tmp_path / "archive").rename(tmp_path / "new")
+    (tmp_path / "archive").touch()
+    start(COUNTER, tmp_path, "shot", 10, -1, "checkpoint_archive=new", code=64)
+    start(SHOTS, tmp_path, "next")
+
+
+@pytest.mark.parametrize("slip", ["few steps", "other item", "lost frame"])
+def test_a_new_archive_stays_empty(tmp_path: Path, slip: str) -> None:
+    start(COUNTER, tmp_path, "shot", 20, -1, ARCHIVE)
+    shutil.rmtree(tmp_path / "stores")
+    frames = min(tmp_path.glob("archive/checkpoints/*/*.list"))
+    if slip == "lost frame":
+        frames.rename(tmp_path / "away")
+    with declared(ITEM="v" if slip == "other item" else "u"):
+        start(COUNTER, tmp_path, "shot", 10 if slip == "few steps" else 30, -1,
+              "checkpoint_archive=new", code=64)
+    assert not list(tmp_path.glob("new/*"))
+    if slip == "lost frame":
+        (tmp_path / "away").rename(frames)
+    start(COUNTER, tmp_path, "shot", 30, -1, "checkpoint_archive=new")
+    assert len(exported(tmp_path, "new", "frames", "new")) == 6
+
+
+@declared(SBX_FOLDER="copied")
+def test_a_refused_copy_fails_no_other_job(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "shot", 20, -1, ARCHIVE)
+    run(["cp", "-a", tmp_path / "shot", tmp_path / "copy"])
+    start(COUNTER, tmp_path, "copy", 10, -1, "checkpoint_archive=new", code=64)
+    start(SHOTS, tmp_path, "next")
 
 
 def test_a_roster_gets_a_later_format_only_with_a_save(tmp_path: Path) -> None:

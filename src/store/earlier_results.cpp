@@ -111,14 +111,17 @@ bool copy_run(const Store& archive, const Path& source, std::uint64_t run,
   return true;
 }
 
-bool remove_copied_run(const Store& archive) {
-  archive.check_fence();
-  // In one step, since a crash must leave no manifest without its pieces.
-  const Path bin = archive.root() / "drafts" / "refused";
-  remove_tree(archive.files(), bin);
-  archive.files().rename(archive.root() / kCheckpointsFolder, bin);
-  remove_tree(archive.files(), bin.parent_path());
-  return true;
+void vacate(const Store& archive, const Incarnation& owner) {
+  FileSystem& files = archive.files();
+  if (archive.owner() != owner) return;
+  // In one step, which a later start's claim makes fail. A crash leaves no half of a checkpoint.
+  const Gate gate(files, archive.root(), owner);
+  const Path checkpoints = archive.root() / kCheckpointsFolder;
+  const Path bin = gate.path_of("vacated");
+  files.rename(checkpoints / folder_name(owner), bin);
+  remove_tree(files, bin.parent_path());
+  files.remove(checkpoints);
+  files.remove(bin.parent_path().parent_path());
 }
 
 }  // namespace sbx::checkpoint

@@ -25,7 +25,7 @@ std::string find_by_key(const Store& archive, std::uint64_t run, const Incarnati
 /// whether there were any.
 bool copy_run(const Store& archive, const Path& source, std::uint64_t run,
               const std::string& fingerprint);
-/// Undoes that, unless a later start has the archive. Returns whether it did.
-bool remove_copied_run(const Store& archive);
+/// Deletes all that an archive has under the name of `owner`, unless another start has taken it.
+void vacate(const Store& archive, const Incarnation& owner);
 
 }  // namespace sbx::checkpoint

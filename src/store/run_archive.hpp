@@ -46,7 +46,12 @@ struct ArchiveState {
 
 /// Files are only added, or replaced if damaged. They are written in the name of the run's last
 /// start, so any later one fences that.
-enum class Mending : std::uint8_t { nothing, pieces, all };
+enum class Mending : std::uint8_t {
+  nothing,
+  pieces,
+  all,
+  with_fallbacks,  ///< If the checkpoint cannot be completed, the run's others go there too.
+};
 
 /// For a run that `has_forgotten_archive`. Its output folder has the name too, and may block.
 HeldRun with_archive_recalled(FileSystem& files, HeldRun run);

@@ -6,7 +6,7 @@ import pytest
 
 from tests.checkpoint.folders import COUNTER, preload, sbx, start
 from tests.checkpoint.test_finished_jobs import ON, SHOTS, archived_step
-from tests.checkpoint.test_moved_archives import shot
+from tests.checkpoint.test_moved_archives import end_unarchived, shot
 from tests.support.mpirun import declared, needs_open_mpi
 
 pytestmark = needs_open_mpi
@@ -58,7 +58,7 @@ def test_an_unreadable_manifest_keeps_no_later_save_out(
         ail(tmp_path, patch, f"*/archive/checkpoints/*/{name}", BAD_SECTOR)
         said = start(COUNTER, tmp_path, folder, 100, 21, "checkpoint_archive=archive",
                      "checkpoint_fingerprint=shot").stderr
-    assert "not archived" not in said
+    assert "not archived" not in said and list(tmp_path.glob(f"archive/checkpoints/*/{name}"))
     shutil.rmtree(tmp_path / "stores")
     assert "checkpoint of step 20" in shot(tmp_path, folder, 40)
     if folder != "out":
@@ -103,6 +103,18 @@ def test_half_a_rescue_goes_once_the_archive_is_back(tmp_path: Path) -> None:
     assert list(tmp_path.glob("archives/first/earlier/*"))
     start(ON + SHOTS, tmp_path, "04", "last")
     assert not list(tmp_path.glob("archives/first/earlier/*"))
+
+
+def test_a_removed_run_that_has_lost_its_last_checkpoint_keeps_the_one_before(
+        tmp_path: Path) -> None:
+    for steps in 10, 20:
+        end_unarchived(tmp_path, "out", steps)
+    for piece in list(tmp_path.glob("stores/**/*-step20-rank0.piece")):
+        piece.unlink()
+    (tmp_path / "out").rename(tmp_path / "first")
+    shot(tmp_path, "out", 5, fingerprint="next")
+    (rescued,) = tmp_path.glob("archive/earlier/*")
+    assert archived_step(tmp_path, str(rescued)) == 10
 
 
 def test_a_machine_that_left_a_removed_run_early_fails_no_job(tmp_path: Path) -> None:

@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 
 from tests.checkpoint.folders import COUNTER, exported, start
-from tests.checkpoint.test_finished_jobs import SHOTS
+from tests.checkpoint.test_finished_jobs import ON, SHOTS
+from tests.checkpoint.test_moved_archives import end_unarchived, shot
 from tests.support.mpirun import declared, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
@@ -59,12 +60,31 @@ def test_a_new_archive_stays_empty(tmp_path: Path, slip: str) -> None:
     assert len(exported(tmp_path, "new", "frames", "new")) == 6
 
 
+def test_it_claims_and_fills_no_new_archive(tmp_path: Path) -> None:
+    end_unarchived(tmp_path, "shot", 20)
+    shot(tmp_path, "shot", 10, "new", code=64)
+    assert not list(tmp_path.glob("new/*"))
+    shot(tmp_path, "other", 10, "new", fingerprint="other")
+
+
+def test_on_other_machines_it_fences_no_mending(tmp_path: Path) -> None:
+    shot(tmp_path, "shot", 10)
+    (tmp_path / "archive").rename(tmp_path / "away")
+    end_unarchived(tmp_path, "shot", 20)
+    (tmp_path / "away").rename(tmp_path / "archive")
+    start(ON + COUNTER, tmp_path, "23", "shot", 5, -1, ARCHIVE, "checkpoint_fingerprint=shot",
+          code=64)
+    start(SHOTS, tmp_path, "next")
+    assert exported(tmp_path, "archive", stores="archive").min() == 20
+
+
 @declared(SBX_FOLDER="copied")
 def test_a_refused_copy_fails_no_other_job(tmp_path: Path) -> None:
     start(COUNTER, tmp_path, "shot", 20, -1, ARCHIVE)
     run(["cp", "-a", tmp_path / "shot", tmp_path / "copy"])
     start(COUNTER, tmp_path, "copy", 10, -1, "checkpoint_archive=new", code=64)
     start(SHOTS, tmp_path, "next")
+    assert "step 20" in start(COUNTER, tmp_path, "copy", 30, -1, "checkpoint_archive=new").stderr
 
 
 def test_a_roster_gets_a_later_format_only_with_a_save(tmp_path: Path) -> None:

@@ -76,7 +76,8 @@ def test_a_stop_finds_a_skipped_shot_whose_stores_lie_in_its_folder(tmp_path: Pa
     (tmp_path / "archives/blocked").touch()
     start(no_store + COUNTER, tmp_path, "blocked", 20, -1, "checkpoint_archive=archives/blocked",
           code=70)
-    start(no_store + SHOTS, tmp_path, "last", code=70)
+    assert "in that folder's own stores" in start(no_store + SHOTS, tmp_path, "last",
+                                                  code=70).stderr
     start(no_store + SHOTS, tmp_path, "mend", "last", code=75)
     assert exported(tmp_path, "archives/blocked", stores="archives/blocked").min() == 20
 

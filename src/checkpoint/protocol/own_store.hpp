@@ -27,8 +27,8 @@ Task<StoresFound> find_own_stores(Cluster& cluster);
 /// unless it does not need a mark. It also refuses a folder that its run has left behind.
 Task<> require_marked_run(Cluster& cluster, const StoresFound& seen);
 
-/// For a start that is refused: empties a new archive that it has filled from the run's last.
-Task<> unseed_archive(Cluster& cluster);
+/// For a start that is refused: leaves an archive that it found empty as it was.
+Task<> vacate_new_archive(Cluster& cluster);
 
 /// For a start that ends with a checkpoint which names another folder: notes in its own that the
 /// run now lives there, since wiped machines no longer know.

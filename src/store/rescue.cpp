@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/checksum.hpp"
 #include "store/format/piece.hpp"
 #include "store/store_finder.hpp"
 
@@ -46,9 +47,9 @@ std::map<SetId, int> copies_by_set(const Store& store, const Inventory& inventor
 
 }  // namespace
 
-void Rescue::list_store(const Path& root, std::vector<HeldPiece>& held) {
+std::optional<Roster> Rescue::list_store(const Path& root, std::vector<HeldPiece>& held) {
   const Store store(*files_, root);
-  const auto roster = read_if_whole<Roster>(store, kRosterName);
+  auto roster = read_if_whole<Roster>(store, kRosterName);
   const auto last = roster ? roster : read_if_whole<Roster>(store, kEndedName);
   const bool is_under_way = !last || last->failed.count > 0;
   const Inventory inventory = store.inventory();
@@ -62,9 +63,10 @@ void Rescue::list_store(const Path& root, std::vector<HeldPiece>& held) {
     held.push_back(
         {{run, id}, copies.contains(id.set) ? copies.at(id.set) : unlisted, is_under_way});
   }
+  return roster;
 }
 
-std::vector<HeldPiece> Rescue::list() {
+HeldPieces Rescue::list() {
   std::vector<HeldPiece> held;
   // These first, since a start may be moving them into its store.
   for (const RunPiece& piece : list_rescued(*files_, base_))
@@ -73,14 +75,16 @@ std::vector<HeldPiece> Rescue::list() {
   for (const auto& name : files_->list(base_ / kRunsFolder))
     roots.push_back(base_ / kRunsFolder / name);
   if (Store(*files_, base_).owner()) roots.push_back(base_);
+  std::pair<std::int64_t, std::uint64_t> last;  // A start's vote, and its team.
   for (const Path& root : roots) {
     try {
-      list_store(root, held);
+      if (const auto roster = list_store(root, held))
+        last = std::max(last, {roster->start.vote, base::checksum(to_bytes(roster->groups[0]))});
     } catch (const std::exception&) {
       continue;  // Damage to one run's store is no reason to give up the others'.
     }
   }
-  return held;
+  return {std::move(held), last.second};
 }
 
 Buffer Rescue::read(const RunPiece& piece, std::int64_t offset, std::int64_t count) const {

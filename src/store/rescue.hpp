@@ -28,13 +28,19 @@ struct HeldPiece {
   static auto fields(auto& s) { return std::tie(s.piece, s.copies, s.is_urgent); }
 };
 
+struct HeldPieces {
+  std::vector<HeldPiece> pieces;
+  /// The same on all machines of the last start that used this one. 0 if none has.
+  std::uint64_t team = 0;
+};
+
 /// A node's view of its machine's store. Every call blocks on the disk, and failures throw.
 class Rescue {
  public:
   Rescue(FileSystem& files, Path base) : files_(&files), base_(std::move(base)) {}
 
   /// Of all runs, and rescued ones too.
-  std::vector<HeldPiece> list();
+  HeldPieces list();
   /// Of a piece that has been listed. Fewer than `count` bytes only at its end.
   Buffer read(const RunPiece& piece, std::int64_t offset, std::int64_t count) const;
   /// One piece at a time, from offset 0 on. It appears, whole and durable, with its last bytes.
@@ -47,7 +53,8 @@ class Rescue {
   void clear() const;
 
  private:
-  void list_store(const Path& root, std::vector<HeldPiece>& held);
+  /// Returns the store's roster, if it has one.
+  std::optional<Roster> list_store(const Path& root, std::vector<HeldPiece>& held);
 
   FileSystem* files_;
   Path base_;

@@ -184,10 +184,26 @@ TEST(Anchor, RestartsNeitherLoseNorRenewItNorAddGroups) {
   EXPECT_THAT(anchors.size(), testing::AllOf(testing::Ge(4), testing::Le(kRestarts / 2)));
 }
 
+TEST(Anchor, IsRenewedThoughEachStartFailsAsItsSaveCounts) {
+  Schedule schedule(1, 8, 0);
+  schedule.plan.settings.is_large = true;
+  schedule.plan.pause_s = 10;
+  for (int start = 0; start < 3 * kSavesPerAnchor; ++start) {
+    Job& job = schedule.launch();
+    schedule.site().run_for(5);
+    if (start > 1) {
+      ASSERT_LT(job.newest().value().saves - job.anchor().value().saves, kSavesPerAnchor);
+    }
+    schedule.site().run_until([&] { return job.newest() && job.newest()->saves > start; });
+    job.kill();
+  }
+}
+
 TEST(Anchor, IsLeftToTheNextStartOnceARestartIsAgreed) {
   Schedule schedule(1, 8, 0);
   schedule.plan.settings.is_large = true;
   schedule.plan.saves = 3 * kSavesPerAnchor;
+  schedule.plan.records_end = true;
   Job& job = schedule.launch();
   schedule.site().run_until([&] { return job.anchor().has_value(); });
   const SetId first = job.anchor().value().id();

@@ -265,6 +265,28 @@ TEST(Mending, PutsEachCopyBeyondTheRackOrTheNeighboursOfTheOther) {
   }
 }
 
+TEST(Mending, KeepsATeamsCopiesWhereItsRanksCanTakeOrDropThem) {
+  constexpr int kTeam = 6;
+  Site site(1, 2 * kTeam, Bug::none);
+  std::list<Job> jobs;
+  std::list<Judge> judges;
+  for (const int first : {0, kTeam}) {
+    JobPlan plan;
+    plan.machines.resize(plan.ranks = kTeam);
+    std::iota(plan.machines.begin(), plan.machines.end(), first);
+    plan.settings.vote = 1;
+    const Job& job = jobs.emplace_back(site, plan, judges.emplace_back(site));
+    site.run_until([&] { return job.over(); });
+  }
+  const auto lost = site.machines[2].pieces();
+  site.machines[2].disk.wipe();
+  Nodes nodes(site, 2 * kTeam);
+  nodes.vote_and_run_for(10);
+  EXPECT_EQ(nodes.copies_made, lost);
+  for (int m = kTeam; m < 2 * kTeam; ++m)
+    EXPECT_TRUE(list_rescued(site.machines[m].disk, "/a/store").empty()) << m;
+}
+
 TEST(Mending, CoversAFinishedRunBesideAnother) {
   Schedule schedule(1, 6, 0);
   put_under_nodes(schedule);

@@ -76,11 +76,12 @@ Task<bool> Coordinator::mend_anchor() {
   co_return anchor_.has_value();
 }
 
+bool Coordinator::is_recent(const std::optional<Manifest>& checkpoint) const {
+  return checkpoint && !is_anchor_due(cluster_.settings(), *checkpoint, newest_.value());
+}
+
 Task<> Coordinator::tend_anchor() {
   if (expects_restart_) co_return;
-  const auto is_recent = [this](const std::optional<Manifest>& checkpoint) {
-    return checkpoint && !is_anchor_due(cluster_.settings(), *checkpoint, newest_.value());
-  };
   if (const auto& archived = archiver_.value().last_whole(); is_recent(archived)) {
     if (!anchor_ || (is_recent(anchor_) && anchor_->id() > archived->id())) co_return;
     anchor_.reset();

@@ -15,13 +15,21 @@ Task<> Coordinator::require_own_folder() {
 
 // A disk that is slow now and then may die later, so each is looked into at ever longer intervals.
 void Coordinator::note_failed_disks() {
-  for (const int machine : cluster_.suspects())
-    has_failed_disk_ |= std::has_single_bit(++failures_of_disks_[machine]) && !cluster_.is_lean();
+  if (!cluster_.settings().shares_stores || other_runs_.are_none()) return;
+  for (const int machine : cluster_.suspects()) {
+    if (std::has_single_bit(++failures_of_disks_[machine])) doubted_disks_.push_back(machine);
+  }
 }
 
 Task<> Coordinator::mend_other_runs() {
   const bool has_lost_copy = replicas_.take_news_of_loss();
-  if (!std::exchange(has_failed_disk_, false) && !has_lost_copy) co_return;
+  std::vector<int> failed;
+  if (!doubted_disks_.empty()) {
+    // One that is only slow or full still has its copies.
+    auto call = cluster_.find_failed(std::exchange(doubted_disks_, {}), Haste::patient);
+    failed = co_await call;
+  }
+  if (failed.empty() && !has_lost_copy) co_return;
   other_runs_.list_again();
   while (other_runs_.has_unmaintained()) co_await other_runs_.maintain_next();
 }

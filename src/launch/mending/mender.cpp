@@ -36,10 +36,27 @@ std::vector<MemberId> Mender::children(const Census& census) const {
 checkpoint::Placement Mender::ring_of(const Census& census) {
   std::vector<checkpoint::Machine> machines;
   for (int place = 0; const MemberId member : census.active) {
-    const auto rack = census.racks.find(member);
-    machines.push_back({{}, rack == census.racks.end() ? "" : rack->second, {place++}, member});
+    const auto told = census.places.find(member);
+    machines.push_back(
+        {{}, told == census.places.end() ? "" : told->second.rack, {place++}, member});
   }
   return checkpoint::Placement(std::move(machines));
+}
+
+std::map<std::uint64_t, checkpoint::Placement> Mender::rings_of_teams(
+    const Census& census, const checkpoint::Placement& ring) {
+  std::map<std::uint64_t, std::vector<int>> teams;
+  for (int place = 0; place < std::ssize(census.active); ++place) {
+    const auto told = census.places.find(census.active[place]);
+    if (told != census.places.end() && told->second.team != 0)
+      teams[told->second.team].push_back(place);
+  }
+  std::map<std::uint64_t, checkpoint::Placement> rings;
+  for (const auto& [team, places] : teams) {
+    if (teams.size() > 1 && 4 * places.size() < 3 * census.active.size())
+      rings.emplace(team, ring.among(places));
+  }
+  return rings;
 }
 
 void Mender::advance(Time now, const Knowledge& known) {
@@ -52,7 +69,7 @@ void Mender::advance(Time now, const Knowledge& known) {
     const bool is_restart = !view.cause.empty() && known.roll_call.survivors.size() > 0;
     if (is_restart && view.active.contains(self_) && !known.view_is_history()) {
       census_ = Census{view.id(), view.active.list(), now};
-      if (!rack_.empty()) census_->racks[self_] = rack_;
+      census_->places[self_] = {self_, rack_};
       effects_.list(view.id());
     }
   }
@@ -84,7 +101,7 @@ void Mender::post(Census& census, MemberId to, CensusNote note) {
   note.number = ++notes_;
   note.hung = census.hung;
   if (note.kind == Kind::counted || note.kind == Kind::complete) {
-    for (const auto& [member, rack] : census.racks) note.racks.push_back({member, rack});
+    for (const auto& [member, place] : census.places) note.places.push_back(place);
   }
   if (to == self_) return to_self_.push_back(std::move(note));
   effects_.send(to, note);
@@ -93,14 +110,15 @@ void Mender::post(Census& census, MemberId to, CensusNote note) {
   census.outbox[notes_] = {to, std::move(note), gap, now_ + gap};
 }
 
-void Mender::listed(std::uint64_t view, const std::vector<HeldPiece>& held) {
+void Mender::listed(std::uint64_t view, const checkpoint::HeldPieces& held) {
   if (!census_ || census_->view != view) return;
   Census& census = *census_;
   census.has_listed = true;
+  census.places[self_].team = held.team;
   // Mostly the machine that runs the rank, so a node has few registrars.
   const auto size = static_cast<std::uint64_t>(census.active.size());
   std::map<MemberId, CensusNote> notes;
-  for (const HeldPiece& each : held) {
+  for (const HeldPiece& each : held.pieces) {
     const auto rank = static_cast<std::uint64_t>(each.piece.id.rank);
     notes[census.active[rank * size / settings_.ranks % size]].held.push_back(each);
   }
@@ -121,7 +139,7 @@ void Mender::receive(MemberId from, const CensusNote& note) {
 
 void Mender::hear(Census& census, MemberId from, const CensusNote& note) {
   census.hung.merge(note.hung);
-  for (const auto& [member, rack] : note.racks) census.racks[member] = rack;
+  for (const auto& place : note.places) census.places.try_emplace(place.member, place);
   switch (note.kind) {
     case Kind::holdings:
       for (const auto& [piece, copies, is_urgent] : note.held) {
@@ -165,6 +183,7 @@ void Mender::report_if_counted(Census& census) {
 
 void Mender::order_copies(Census& census) {
   const checkpoint::Placement ring = ring_of(census);
+  const auto teams = rings_of_teams(census, ring);
   const auto size = static_cast<int>(census.active.size());
   std::set<int> hung;
   for (int place = 0; place < size; ++place) {
@@ -179,9 +198,17 @@ void Mender::order_copies(Census& census) {
         planned.push_back(static_cast<int>(place_of(census, member)) % size);
     }
     // A team's pieces lie on a ring of its own, so only one that has lost a copy gets another.
-    const int shift = std::max(size / 2 - 1, 1) + piece.id.rank % kTakers;
+    const auto team = teams.find(census.places[*record.holders.begin()].team);
+    const auto next_on = [&, rank = piece.id.rank,
+                          copies = record.copies](const checkpoint::Placement& on) {
+      const std::vector<int>& seats = on.seats();
+      const auto home = static_cast<int>(std::ranges::find(seats, planned.front()) - seats.begin());
+      const int shift = std::max(static_cast<int>(seats.size()) / 2 - 1, 1) + rank % kTakers;
+      return on.next_holder({home, copies, shift}, planned, hung);
+    };
     while (std::ssize(planned) < record.copies) {
-      const auto place = ring.next_holder({planned.front(), record.copies, shift}, planned, hung);
+      auto place = team == teams.end() ? std::nullopt : next_on(team->second);
+      if (!place) place = next_on(ring);
       if (!place) break;
       planned.push_back(*place);
       const MemberId taker = census.active[*place];

@@ -26,10 +26,11 @@ inline constexpr std::int64_t kChunkBytes = 256 << 10;
 
 /// Sent again until it is acknowledged.
 struct CensusNote {
-  struct Rack {
+  struct Place {
     MemberId member = kNobody;
-    std::string name;
-    static auto fields(auto& s) { return std::tie(s.member, s.name); }
+    std::string rack{};
+    std::uint64_t team = 0;
+    static auto fields(auto& s) { return std::tie(s.member, s.rack, s.team); }
   };
   enum class Kind : std::uint8_t { holdings, counted, complete, orders, ack, last = ack };
   struct Order {
@@ -43,11 +44,11 @@ struct CensusNote {
   std::vector<HeldPiece> held{};
   std::vector<Order> orders{};
   MemberSet hung{};  ///< Their disks were not listed in time, so they are to take no copies.
-  std::vector<Rack> racks{};  ///< They go up the tree when counted, and all come down again.
+  std::vector<Place> places{};  ///< They go up the tree when counted, and all come down again.
   std::uint64_t view = 0;
   std::int64_t number = 0;
   static auto fields(auto& s) {
-    return std::tie(s.kind, s.held, s.orders, s.hung, s.racks, s.view, s.number);
+    return std::tie(s.kind, s.held, s.orders, s.hung, s.places, s.view, s.number);
   }
 };
 
@@ -86,7 +87,7 @@ class Mender {
   /// Begins a census at each restart, and rests once the ranks have mended the copies themselves.
   /// Call it every heartbeat or so.
   void advance(Time now, const Knowledge& known);
-  void listed(std::uint64_t view, const std::vector<HeldPiece>& held);
+  void listed(std::uint64_t view, const checkpoint::HeldPieces& held);
   void written(bool succeeded);
   void receive(MemberId from, const CensusNote& note);
   void receive(MemberId from, const Chunk& chunk);
@@ -115,7 +116,7 @@ class Mender {
     bool is_complete = false;
     std::set<MemberId> counted_children{};
     MemberSet hung{};
-    std::map<MemberId, std::string> racks{};
+    std::map<MemberId, CensusNote::Place> places{};
     std::map<std::int64_t, Unacknowledged> outbox{};
     std::map<RunPiece, Record> records{};  ///< Of the pieces whose registrar this is.
     std::set<RunPiece> taken{};
@@ -136,6 +137,10 @@ class Mender {
   std::vector<MemberId> children(const Census& census) const;
   /// Each machine's number, and its one rank, is its place among the active members.
   static checkpoint::Placement ring_of(const Census& census);
+  /// By team, for those that are only a part of the job. Their ranks cannot reach the others'
+  /// disks.
+  static std::map<std::uint64_t, checkpoint::Placement> rings_of_teams(
+      const Census& census, const checkpoint::Placement& ring);
   void post(Census& census, MemberId to, CensusNote note);
   void hear(Census& census, MemberId from, const CensusNote& note);
   /// Hears the notes to itself, and takes each step that is now due.

@@ -33,7 +33,7 @@ class History final : Observer {
   Job& launch(const JobPlan& own) {
     return jobs_.emplace_back(site, own, static_cast<Observer&>(*this));
   }
-  const Job& run(const JobPlan& plan);
+  const Job& run(const JobPlan& own);
 
   using Holders = std::map<std::string, std::set<int>>;
   /// By the name of each piece, among the job's machines.

@@ -124,7 +124,7 @@ class Job::Rank final : public World {
     Volume& target = volume(place);
     if (target.breakdown == Breakdown::hung) return;
     // Another job may use the disk while this one is paused in a call.
-    const auto outer = std::exchange(target.disk.before, [&](Disk::Call call) {
+    auto outer = std::exchange(target.disk.before, [&](Disk::Call call) {
       if (place == Place::archive && job_.plan_.without_archive.contains(machine))
         fail(std::errc::no_such_file_or_directory);
       job_.before_call(machine, call);
@@ -157,7 +157,7 @@ class Job::Rank final : public World {
     }
     target.disk.before_piece = nullptr;
     target.disk.cached = outer_names;
-    target.disk.before = outer;
+    target.disk.before = std::move(outer);
     if (delay_s > 0)
       return job_.later(now_s() + delay_s, *this, [this, place] { serve(place, true); });
     queue.pop_front();

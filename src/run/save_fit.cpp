@@ -1,6 +1,8 @@
 #include "run/save_fit.hpp"
 
 #include <algorithm>
+#include <array>
+#include <cfloat>
 #include <cmath>
 
 #include "base/square.hpp"
@@ -13,29 +15,59 @@ constexpr double kMostChangeBySave = 1e-3;
 constexpr int kMostTries = 4;
 /// A try aims at this share of the bound, so that the next save's first try fits too.
 constexpr double kAim = 0.7;
-/// The error is read at this share of the energy: far over the energy's round-off, and small enough
-/// that a nonlinear energy is still quadratic in it.
-constexpr double kLiftedShare = 1e-4;
+/// The error is read at up to this share of the energy: well over the energy's round-off, and small
+/// enough that a nonlinear energy is still quadratic in it.
+constexpr double kLiftedShare = 1e-5;
 /// An error that gives no finite energy counts as so many times the bound.
 constexpr double kExcessWithNoReading = 64;
 
-// With x the `real` state and x + e in the arrays, E(x + k e) + E(x - k e) - 2 E(x) is 2 k^2 times
-// the energy of e, whatever the weights and any background. It spoils the arrays.
-double energy_of_error(const SaveFit::TotalEnergy& total, const StateCopy& real, double energy,
-                       double lift) {
-  const auto change_with_error_times = [&](double factor) {
-    real.merge_with_state(
-        [=](double now, double was) { return now == was ? was : was + factor * (now - was); });
-    return total() - energy;
-  };
-  const double above = change_with_error_times(lift);
-  const double below = change_with_error_times(-1);
-  return std::abs(above + below) / 2 / base::square(lift);
-}
-
 }  // namespace
 
-bool SaveFit::fit(const TotalEnergy& total, double energy, double least_unit, double error_energy) {
+double SaveFit::total(const Share& share) {
+  const double own = share();
+  std::array sums{own, own != 0 && own == static_cast<float>(own) ? std::abs(own) : 0};
+  comm_->start_all_reduce(std::span<double>(sums), MPI_SUM).wait();
+  resolution_ = FLT_EPSILON * sums[1];
+  return sums[0];
+}
+
+std::vector<double> SaveFit::distances_from_zero() const {
+  std::vector<double> ends(2 * state_->size(), HUGE_VAL);
+  state_->for_each([&](auto values, std::size_t array) {
+    if (values.empty()) return;
+    const auto [lowest, highest] = std::ranges::minmax(values);
+    ends[2 * array] = lowest;
+    ends[2 * array + 1] = -highest;
+  });
+  comm_->start_all_reduce(std::span(ends), MPI_MIN).wait();
+  std::vector<double> distances(state_->size());
+  for (std::size_t array = 0; array < distances.size(); ++array)
+    distances[array] = std::max({ends[2 * array], ends[2 * array + 1], 0.0});
+  return distances;
+}
+
+// With x the `real` state and x + e in the arrays, E(x + k e) + E(x - k e) - 2 E(x) is 2 k^2 times
+// the energy of e, whatever the weights and any background. An energy may take the logarithm of a
+// density, so an array of one sign keeps that.
+double SaveFit::energy_of_error(const Share& share, const StateCopy& real, double energy,
+                                double lift) {
+  const std::vector<double> distances = distances_from_zero();
+  real.add_to_state(-1);
+  const std::vector<double> errors = state_->largest();
+  for (std::size_t array = 0; array < errors.size(); ++array) {
+    if (distances[array] > 0 && errors[array] > 0)
+      lift = std::clamp(distances[array] / errors[array] / 2, 1.0, lift);
+  }
+  real.merge_with_state([=](double error, double was) { return was + lift * error; });
+  const double above = total(share) - energy;
+  real.merge_with_state([](double now, double was) { return now == was ? was : 2 * was - now; });
+  const double below = total(share) - energy;
+  return (std::abs(above + below) + resolution_) / 2 / base::square(lift);
+}
+
+bool SaveFit::fit(const Share& share, std::optional<double> known_energy, double least_unit,
+                  double error_energy) {
+  const double energy = known_energy ? *known_energy : total(share);
   const double lift = std::fmax(std::sqrt(kLiftedShare * std::abs(energy) / error_energy), 1);
   bool fits = false;
   // The copy's memory is free again before the piece is coded.
@@ -46,8 +78,9 @@ bool SaveFit::fit(const TotalEnergy& total, double energy, double least_unit, do
       checkpointer_->set_unit(least_unit * unit_factor_);
       double excess = 0;
       if (checkpointer_->round_trip(*comm_, error_energy) > 0) {
-        if (!comm_->all(std::abs(total() - energy) <= kMostChangeBySave * std::abs(energy))) break;
-        excess = energy_of_error(total, real, energy, lift) / error_energy;
+        if (!comm_->all(std::abs(total(share) - energy) <= kMostChangeBySave * std::abs(energy)))
+          break;
+        excess = energy_of_error(share, real, energy, lift) / error_energy;
         excess = comm_->all_reduce(std::isfinite(excess) ? excess : kExcessWithNoReading, MPI_MAX);
       }
       fits = excess <= 1;

@@ -11,6 +11,8 @@ Each solver protects its arrays in a norm that differs from its energy's. Even s
 | density | A `WavePair` knows no density, and a light layer has much of the energy |
 | background | The weighted field has a constant part, which has no energy |
 | weights | The weights are even, and the energy's are not |
+| positive | The same, in a field that stays just over 0. Its energy refuses any other |
+| float | The same as `weights`, and the energy is summed in float |
 """
 import contextlib
 import math
@@ -26,13 +28,13 @@ import numpy as np
 import sbx
 from tests.accuracy.one_mode_search import comm, log_uniform, search
 
-FAMILIES = ("density", "background", "weights")
+FAMILIES = ("density", "background", "weights", "positive", "float")
 GRID, STEPS, STOP, TOLERANCE, COURANT2 = (64, 24, 32), 160, 100, 1e-4, 0.1
 
 
 def judge(seed: int) -> dict[str, Any]:
     draw, family = Random(seed), FAMILIES[seed // 2 % len(FAMILIES)]
-    level = ("round_off", "always")[seed % 2]
+    level: Any = ("round_off", "always")[seed % 2]
     half = GRID[0] // 2
     box = sbx.Box((half * comm.rank, 0, 0), (half, *GRID[1:]))
     is_light = np.arange(GRID[2]) < draw.randint(2, 12)
@@ -42,6 +44,9 @@ def judge(seed: int) -> dict[str, Any]:
     noise = np.random.default_rng([seed, comm.rank]).normal(size=(2, *box.extent))
     # Each rank's part is a box of its own, with waves in the dense layer.
     first = (noise + np.roll(noise, 1, 2) + np.roll(noise, 1, 3)) / weight + background
+    if family == "positive":  # One plane is at rest, apart from the others.
+        first += 60
+        first[:, 0] = 0.1
     kept: dict[int, Any] = {}
 
     def force(u: Any) -> Any:
@@ -52,6 +57,10 @@ def judge(seed: int) -> dict[str, Any]:
     def energy(state: Any) -> float:
         u, before = np.asarray(state, float)
         return float(np.sum(weight * (u - before)**2 - before * force(u)))
+
+    def own_energy(state: Any) -> float:
+        assert level == "always" or family != "positive" or comm.allreduce(state.min() <= 0) == 0
+        return float(np.float32(energy(state))) if family == "float" else energy(state)
 
     def start(folder: Path) -> float:
         state = u, before = first.astype(np.float32)
@@ -82,7 +91,7 @@ def judge(seed: int) -> dict[str, Any]:
             for name, values in [("u", u), ("before", before)][:2 * (family != "density")]:
                 run.protect_field(name, values, GRID, box, "energy", weights=np.ones(1, u.dtype))
             run.no_inputs()
-            run.solve(advance=advance, energy=lambda: energy(state), after_step=after_step,
+            run.solve(advance=advance, energy=lambda: own_energy(state), after_step=after_step,
                       before_steps=before_steps)
         return math.sqrt(added)
 

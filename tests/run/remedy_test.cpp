@@ -55,9 +55,11 @@ TEST(Remedy, AStateIsKeptOnlyIfItsJumpIsNoDamage) {
   const Sighting local = jump(1, one_rank);
   const Sighting endless = jump(HUGE_VAL);
   const auto at = [](std::int64_t step, Spread spread, double size = 1) {
-    return Sighting{jump(size), spread, step};
+    return Sighting{{Setback::kEnergy, 100, 132, size}, spread, step};
   };
-  const auto on = [](int machine) { return Sighting{jump(1), one_value, 110, machine}; };
+  const auto on = [](int machine) {
+    return Sighting{{Setback::kEnergy, 100, 132, 1}, one_value, 110, machine};
+  };
   const std::vector in_step{jump(1.1), at(110, one_rank, 0.9), at(110, one_rank, 1.2)};
   expect_table({
       {"the first", {}, jump(1), go_back},

@@ -135,6 +135,40 @@ TEST(IdleRuns, KeepTheirAnchorWhileTheyAreStopped) {
   });
 }
 
+TEST(IdleRuns, OutliveAnyTwoMachinesWhileTheyAreStopped) {
+  after_a_shot({0, 1, 2, 3}, 8, [](History& history) {
+    const Manifest stopped = history.stop_after(3);
+    for (int loss = 0; loss < 6; ++loss) {
+      history.lose_one();
+      history.tend();
+      History::Holders holders = history.holders();
+      const auto is_lost = [&](const SetId& state, const std::set<int>& lost) {
+        for (int rank = 0; rank < std::ssize(stopped.state().pieces); ++rank) {
+          if (std::ranges::includes(lost, holders[piece_name({state, rank})])) return true;
+        }
+        return false;
+      };
+      for (const int a : history.plan.machines) {
+        for (const int b : history.plan.machines)
+          EXPECT_FALSE(is_lost(stopped.id(), {a, b}) && is_lost(stopped.parent.value(), {a, b}));
+      }
+    }
+  });
+}
+
+TEST(IdleRuns, AreRepairedPastARowOfFullDisks) {
+  after_a_shot({0, 1}, 16, [](History& history) {
+    history.site.machines[2].disk.wipe();
+    for (int machine = 2; machine < 12; ++machine) history.site.machines[machine].full = true;
+    history.only_tend();
+    for (const auto& [name, machines] : history.holders()) {
+      if (name.starts_with(set_name(history.result().id()))) {
+        EXPECT_GE(machines.size(), 3) << name;
+      }
+    }
+  });
+}
+
 /// The stores of the machines that have no rank.
 class IdleMembers final : public Members {
  public:

@@ -228,6 +228,7 @@ Task<> Archiver::keep_sources(std::vector<PieceSet> sets, const Contents& conten
   std::vector<Need> needs;
   for (PieceSet& set : sets)
     std::ranges::move(needs_of(set, {copies, copies}), std::back_inserter(needs));
+  const Fallback none;
   const auto is_safe = [&](const Need& need) {
     return std::ssize(need.holders()) >= copies ||
            contents.names.contains(piece_name({need.set->id, need.rank}));
@@ -236,7 +237,8 @@ Task<> Archiver::keep_sources(std::vector<PieceSet> sets, const Contents& conten
     std::erase_if(needs, is_safe);
     if (needs.empty()) co_return;
     const auto end = needs.begin() + static_cast<std::ptrdiff_t>(std::min(count, needs.size()));
-    auto work = cluster_->top_up({needs.begin(), end}, Place::machine, cluster_->placement(), {});
+    auto work =
+        cluster_->top_up({needs.begin(), end}, Place::machine, cluster_->placement(), none, {});
     needs.erase(needs.begin(), end);
     co_await work;
   }

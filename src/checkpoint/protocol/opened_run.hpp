@@ -13,6 +13,7 @@ struct OtherRuns::Opened {
   bool has_most_stores = false;
   bool is_large_enough = false;  ///< Whether this job has nearly as many machines as the run.
   Cover cover = Cover::parent;   ///< Of the checkpoint at hand.
+  Fallback fallback{};           ///< Likewise.
   std::map<int, Inventory> inventories{};
   std::map<PieceId, std::vector<int>> holders{};
   std::vector<PieceSet> sets{};  ///< With their present holders.

@@ -54,6 +54,7 @@ Task<> OtherRuns::restore_copies(Opened& other) {
   for (auto& checkpoint : needed) {
     other.manifest = std::move(checkpoint.first);
     other.cover = checkpoint.second;
+    other.fallback = co_await fallback_of(other, ring);
     Lack lack = find_lack(other, ring);
     if (!has_repaired && has_rescued_to_take(other)) lack = Lack::lost_copies;
     if (lack == Lack::nothing) continue;
@@ -98,6 +99,30 @@ Task<std::vector<std::pair<Manifest, Cover>>> OtherRuns::find_needed(const Opene
   if (anchor && anchor->id() != best.id())
     needed.emplace_back(stored.at(anchor->id()), Cover::nothing);
   co_return needed;
+}
+
+Task<Fallback> OtherRuns::fallback_of(const Opened& other, const Placement& ring) const {
+  const Manifest& manifest = other.manifest;
+  Fallback fallback;
+  if (other.cover != Cover::parent || !manifest.parent || !other.is_large_enough ||
+      !outlives_two(manifest.copies_of(manifest.state()), ring.ring().size())) {
+    co_return fallback;
+  }
+  auto get = fetch<Manifest>(*other.stores, manifest_name(*manifest.parent));
+  const std::optional<Manifest> parent = co_await get;
+  std::vector<int> with_manifest;
+  for (const auto& store : other.inventories) {
+    if (parent && std::ranges::count(store.second.manifests, parent->id()) > 0)
+      with_manifest.push_back(store.first);
+  }
+  fallback.add(on_ring(ring, with_manifest));
+  for (const PieceSet& set : parent ? parent->sets : std::span<const PieceSet>()) {
+    if (set.is_of_series() || std::ranges::count(manifest.sets, set.id, &PieceSet::id) > 0)
+      continue;
+    for (int p = 0; p < std::ssize(set.pieces); ++p)
+      fallback.add(on_ring(ring, other.holders_of({set.id, p})));
+  }
+  co_return fallback;
 }
 
 bool OtherRuns::can_read(const Opened& other) const {
@@ -181,13 +206,16 @@ OtherRuns::Lack OtherRuns::find_lack(const Opened& other, const Placement& ring)
   const Quotas quotas = quotas_of(other);
   const std::set<int> unfit = unfit_machines(other);
   bool lacks_extras = false;
+  const Fallback none;
   const auto lacks = [&](const SetId& set, Quota quota) {
+    const Fallback& fallback = set == manifest.state().id ? other.fallback : none;
     quota = affordable(other, quota);
     // Full disks give up all the extra copies, and a machine that is gone takes only some.
     const bool has_shed = quota.wanted > quota.least && !other.has_more_than(set, quota.least);
     return other.has_piece(set, [&](int rank, const std::vector<int>& all) {
       const std::vector<int> holders = on_ring(ring, all);
-      if (!cluster_->next_holder({nullptr, rank, quota}, ring, {}, holders, unfit)) return false;
+      if (!cluster_->next_holder({nullptr, rank, quota}, ring, fallback, holders, unfit))
+        return false;
       if (!has_shed || std::ssize(holders) < quota.least) return true;
       lacks_extras = true;
       return false;
@@ -351,7 +379,7 @@ Task<bool> OtherRuns::copy_pieces(Opened& other, const Placement& ring, std::set
                          [&](int machine) { return ring.is_excluded(machine); });
     need.holders() = on_ring(ring, need.holders());
   }
-  co_await cluster_->top_up(needs, Place::other, ring, std::move(failed));
+  co_await cluster_->top_up(needs, Place::other, ring, other.fallback, std::move(failed));
   for (const Need& need : needs) {
     if (!need.holders().empty()) other.holders[{need.set->id, need.rank}] = need.holders();
   }

@@ -11,7 +11,6 @@ namespace {
 
 /// A source that fails would otherwise be tried against every machine.
 constexpr int kMostRounds = 8;
-constexpr int kMostFailedTopUps = 3;
 constexpr double kLookEvery_s = 0.01;
 
 }  // namespace
@@ -47,32 +46,43 @@ std::optional<int> Cluster::next_holder(const Need& need, const Placement& ring,
 }
 
 Task<> Cluster::top_up(std::vector<Need> needs, Place place, const Placement& ring,
-                       std::set<int> failed) const {
-  for (int copies = 2, failed_rounds = 0; !needs.empty() && failed_rounds < kMostFailedTopUps;) {
+                       const Fallback& fallback, std::set<int> failed) {
+  const Fallback none;
+  // Each failure rules out a machine, or is the first to show a piece's damage, so this ends.
+  for (int copies = 2; !needs.empty();) {
     std::vector<std::pair<int, Order>> orders;
-    std::vector<std::vector<int>*> owners;
+    std::vector<Need> ordered;
     for (Need& need : std::exchange(needs, {})) {
-      const auto machine = next_holder(need, ring, {}, need.holders(), failed);
+      const auto machine = next_holder(need, ring, need.set->is_of_series() ? none : fallback,
+                                       need.holders(), failed);
       if (!machine || (need.holders().empty() && need.donors.empty())) continue;
-      needs.push_back(need);
-      if (std::ssize(need.holders()) >= copies) continue;
+      if (std::ssize(need.holders()) >= copies) {
+        needs.push_back(std::move(need));
+        continue;
+      }
       const int rank = placement_.handler(need.rank, *machine);
       auto& sources = orders.emplace_back(rank, order(*need.set, need.rank, rank)).second.sources;
       for (const int donor : need.donors) sources.push_back({placement_.handler(need.rank, donor)});
       for (Source& source : sources) source.place = place;
-      owners.push_back(&need.holders());
+      ordered.push_back(std::move(need));
     }
+    if (orders.empty()) ++copies;
     const Failures failures = co_await copy(orders, place, long_deadline_s());
-    bool has_failed = false;
     for (std::size_t i = 0; i < orders.size(); ++i) {
       const int machine = placement_.machine_of(orders[i].first);
       const auto& failure = failures[i];
-      if (!failure) owners[i]->push_back(machine);
-      if (!failure || !failed.insert(machine).second) continue;
-      has_failed = true;
+      std::vector<Need> one(1, std::move(ordered[i]));
+      if (!failure) one[0].holders().push_back(machine);
+      bool is_at_fault = failure && !failed.contains(machine);
+      if (is_at_fault && failure->kind() != Fault::disk_full && one[0].damaged.empty()) {
+        co_await check(one, Reading::cached, place);
+        is_at_fault = one[0].damaged.empty();
+      }
+      needs.push_back(std::move(one[0]));
+      if (!is_at_fault) continue;
+      failed.insert(machine);
       world_->say(fmt::format("{}: {}", names_[machine], failure->what()));
     }
-    ++(has_failed ? failed_rounds : copies);
   }
 }
 

@@ -62,11 +62,13 @@ void History::go_on(int saves) {
   if (const auto whole = check_archive()) archived_.insert(*whole);
 }
 
-void History::stop_after(int saves) {
+Manifest History::stop_after(int saves) {
   JobPlan shot = plan_of(kRunningStore);
   shot.saves = saves;
   shot.records_end = true;
-  anchor_ = run(shot).anchor();
+  const Job& job = run(shot);
+  anchor_ = job.anchor();
+  return job.newest().value();
 }
 
 std::int64_t History::only_tend() {

@@ -16,8 +16,8 @@ class History final : Observer {
   void finish_a_shot();
   /// The shot under way is killed after so many saves, or a little later if it has an archive.
   void go_on(int saves);
-  /// It saves so often, and ends well.
-  void stop_after(int saves);
+  /// It saves so often, and ends well. Returns its newest checkpoint.
+  Manifest stop_after(int saves);
   /// A job looks after the stores.
   void tend();
   /// The same with no checks. Returns how many calls changed anything.

@@ -15,7 +15,7 @@ set(sbx_long_tests
   bench.test_elastic=60
   bindings.test_lines=65
   checkpoint.test_finished_runs=90
-  checkpoint.test_generated_chains=50
+  checkpoint.test_generated_chains=45
   checkpoint.test_marks=90
   checkpoint.test_other_runs=60
   checkpoint.test_results=75

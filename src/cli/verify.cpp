@@ -133,8 +133,14 @@ NamedArchive look_at_named_archive(const Catalog& catalog, const std::vector<Pat
   const bool may_be_lost = !catalog.has_archive() && std::ranges::any_of(searched, has_it);
   if (!may_be_lost && !is_marked_as_moved(checkpoint::Store(*files, archive), last->run()))
     return {};
-  const auto kind =
-      look_at_archive(*files, *last, checkpoint::Mending::nothing, {.enough_bytes = 0}).kind;
+  const auto look = [&] {
+    return look_at_archive(*files, *last, checkpoint::Mending::nothing, {.enough_bytes = 0}).kind;
+  };
+  auto kind = look();
+  if (kind == ArchiveState::Kind::homeless) {
+    last->roster.archived_in = archives_in(*files, archive.parent_path())[last->writer];
+    if (last->was_archived()) kind = look();
+  }
   return {may_be_lost && kind > ArchiveState::Kind::moved ? archive : Path(),
           kind == ArchiveState::Kind::moved};
 }

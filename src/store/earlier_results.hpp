@@ -20,12 +20,5 @@ std::string find_set_aside(const Store& archive, std::uint64_t run);
 /// The same for a folder: where the start that has `marked` it has saved, or else under its key.
 std::string find_by_key(const Store& archive, std::uint64_t run, const Incarnation& marked,
                         std::uint64_t key);
-/// Gives an archive with no checkpoint those of a run in the archive `source`, or set aside there,
-/// as links where it can. Only those count that lack no file and are of this problem. Returns
-/// whether there were any.
-bool copy_run(const Store& archive, const Path& source, std::uint64_t run,
-              const std::string& fingerprint);
-/// Deletes all that an archive has under the name of `owner`, unless another start has taken it.
-void vacate(const Store& archive, const Incarnation& owner);
 
 }  // namespace sbx::checkpoint

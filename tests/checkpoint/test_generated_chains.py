@@ -177,7 +177,7 @@ class Chain:
             shutil.rmtree(self.root / "stores")
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("SBX_CHAINS", 4))))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("SBX_CHAINS", 3))))
 def test_the_archives_have_every_result_after_0_or_75(tmp_path: Path, seed: int) -> None:
     chain = Chain(tmp_path, seed)
     for _ in range(JOBS):

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.checkpoint.folders import COUNTER, exported, start
+from tests.checkpoint.folders import COUNTER, exported, sbx, start
 from tests.checkpoint.test_finished_jobs import ON, SHOTS
 from tests.checkpoint.test_moved_archives import end_unarchived, shot
 from tests.support.mpirun import declared, needs_open_mpi, run
@@ -112,4 +112,5 @@ def test_another_problem_is_told_to_rename_only_its_own_places(tmp_path: Path) -
         (tmp_path / name).rename(tmp_path / f"{name}.first")
     assert "fresh start" in start(COUNTER, tmp_path, *words, "checkpoint_fingerprint=second").stderr
     assert "earlier" not in os.listdir(tmp_path / "archive")
+    sbx("verify", tmp_path / "stores", tmp_path / "archive")
     assert exported(tmp_path, "archive.first", stores="archive.first").min() == 10

@@ -38,17 +38,18 @@ def test_a_new_folder_goes_on_from_an_exact_run_of_0_3(tmp_path: Path) -> None:
     assert "resuming from the checkpoint of step 100" in result.stdout + result.stderr
 
 
-@pytest.mark.parametrize("release, word, steps", [("0.2", "moved", 200), ("0.4", "moved", 300),
-                                                  ("0.4", "", 0), ("0.4", "new", 0)])
-def test_a_new_folder_extends_a_finished_run_if_it_is_told_to(tmp_path: Path, release: str,
-                                                              word: str, steps: int) -> None:
+@pytest.mark.parametrize("release, word, last, steps", [
+    ("0.2", "moved", 300, 200), ("0.2", "copied", 200, 200), ("0.4", "moved", 600, 300),
+    ("0.4", "moved", 300, 300), ("0.4", "", 600, 0), ("0.4", "new", 600, 0)])
+def test_a_new_folder_goes_on_with_a_finished_run_if_it_is_told_to(
+        tmp_path: Path, release: str, word: str, last: int, steps: int) -> None:
     """That of 0.2 has snapshots, and that of 0.4 has ended short of its budget."""
     shutil.unpack_archive(HERE.parent / f"extended-{release}.tar.xz", tmp_path)
     machines = str(len(list((tmp_path / "stores").iterdir())))
     with declared(SBX_FOLDER=word):
         result = run([BUILD / "bin/sbx", "run", "--machines", machines, "--ranks", machines,
                       "--store", tmp_path / "stores", "--", BUILD / "bin/sbx-wave",
-                      tmp_path / "run.toml", "--out", tmp_path / "new"])
+                      tmp_path / "run.toml", "--out", tmp_path / "new", "--set", f"steps={last}"])
     assert (f"checkpoint of step {steps}" if steps else "fresh start") in result.stderr
 
 

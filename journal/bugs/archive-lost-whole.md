@@ -7,7 +7,7 @@ Script: `stop_gives_75_over_archive_from_old_backup`. Found by a model that test
 **Cause.** An archive with no sign of its run was taken for one that had gone to tape. That was a guess.
 
 **Fix.** While the run's folder is in its place, such an archive is made again, and if that fails the stop gives 70. A user who has moved it says so with the file `moved` in its place. A machine that does not see the folder no longer settles another's doubt about the same start.
-A run whose folder and archive are both gone [still counts as given up](purge-gave-a-run-up.md), since that is how a user starts a shot over. So does one whose archive another run has taken.
+A run whose folder and archive are both gone [still counts as given up](purge-gave-a-run-up.md), since that is how a user starts a shot over. So does one whose archive another run has taken. [Neither does since 0.8](../one-question-for-each-result.md).
 
 **Test.** `test_an_archive_that_is_lost_whole_is_made_again_unless_it_was_moved`. `test_what_the_user_has_removed_stays_away_and_fails_no_stop` demanded the bug, and now removes the finished shot's folder too.
 

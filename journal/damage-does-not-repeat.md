@@ -26,6 +26,18 @@ A change between steps is told from an edit by a parity, which the run takes onl
 
 The checkpoint has the watch's state, as `sbx.watch`, so a restart's first step is judged. A new run judges its first readings two readings late, when it is clear whether the solver goes on like that.
 
+## A sick machine
+
+One of two machines flipped a random bit of the state in one step of 100, for 1,500 steps, beside a spare. Each level had five seeds, and all 15 jobs ended with 0 and gave up no step.
+
+| Level | The machine was drained | Errors of the last state |
+| --- | --- | --- |
+| `always` | 5 | 8e-4 |
+| `lossless` | 4 | 8e-6 to 1.4e-4 |
+| `round_off` | 3 | 9e-6, 1e-3, 0.012, 0.017, 0.023 |
+
+An error of 0.023 has 5e-4 of the energy, which is under the 0.1% that a run at round-off can see.
+
 ## What lost
 
 | Option | Result |

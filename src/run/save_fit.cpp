@@ -1,9 +1,9 @@
 #include "run/save_fit.hpp"
 
 #include <algorithm>
-#include <array>
 #include <cfloat>
 #include <cmath>
+#include <numeric>
 
 #include "base/square.hpp"
 
@@ -23,13 +23,7 @@ constexpr double kExcessWithNoReading = 64;
 
 }  // namespace
 
-double SaveFit::total(const Share& share) {
-  const double own = share();
-  std::array sums{own, own != 0 && own == static_cast<float>(own) ? std::abs(own) : 0};
-  comm_->start_all_reduce(std::span<double>(sums), MPI_SUM).wait();
-  resolution_ = FLT_EPSILON * sums[1];
-  return sums[0];
-}
+double SaveFit::total(const Share& share) const { return comm_->all_reduce(share(), MPI_SUM); }
 
 std::vector<double> SaveFit::distances_from_zero() const {
   std::vector<double> ends(2 * state_->size(), HUGE_VAL);
@@ -50,7 +44,7 @@ std::vector<double> SaveFit::distances_from_zero() const {
 // the energy of e, whatever the weights and any background. An energy may take the logarithm of a
 // density, so an array of one sign keeps that.
 double SaveFit::energy_of_error(const Share& share, const StateCopy& real, double energy,
-                                double lift) {
+                                double lift) const {
   const std::vector<double> distances = distances_from_zero();
   real.add_to_state(-1);
   const std::vector<double> errors = state_->largest();
@@ -62,7 +56,26 @@ double SaveFit::energy_of_error(const Share& share, const StateCopy& real, doubl
   const double above = total(share) - energy;
   real.merge_with_state([](double now, double was) { return now == was ? was : 2 * was - now; });
   const double below = total(share) - energy;
-  return (std::abs(above + below) + resolution_) / 2 / base::square(lift);
+  // The solver may sum in float, which hides so much.
+  const double unseen = 2 * FLT_EPSILON * std::abs(energy);
+  return (std::abs(above + below) + unseen) / 2 / base::square(lift);
+}
+
+bool SaveFit::find_unit(const StateCopy& real, double least_unit, double error_energy,
+                        const std::function<std::optional<double>()>& read_error) {
+  bool fits = false;
+  for (int tries = 0; tries < kMostTries && !fits; ++tries) {
+    checkpointer_->set_unit(least_unit * unit_factor_);
+    const auto error = checkpointer_->round_trip(*comm_, error_energy) > 0 ? read_error() : 0;
+    real.put_back();
+    if (!error) break;
+    const double excess = comm_->all_reduce(
+        std::isfinite(*error) ? *error / error_energy : kExcessWithNoReading, MPI_MAX);
+    fits = excess <= 1;
+    if (!fits || excess < kAim) unit_factor_ = std::max(unit_factor_ * excess / kAim, 1.0);
+  }
+  if (!fits) unit_factor_ = 1;
+  return fits;
 }
 
 bool SaveFit::fit(const Share& share, std::optional<double> known_energy, double least_unit,
@@ -74,24 +87,26 @@ bool SaveFit::fit(const Share& share, std::optional<double> known_energy, double
   checkpointer_->lend_memory(state_->bytes());
   {
     const StateCopy real(*state_, *checkpointer_);
-    for (int tries = 0; tries < kMostTries && !fits; ++tries) {
-      checkpointer_->set_unit(least_unit * unit_factor_);
-      double excess = 0;
-      if (checkpointer_->round_trip(*comm_, error_energy) > 0) {
-        if (!comm_->all(std::abs(total(share) - energy) <= kMostChangeBySave * std::abs(energy)))
-          break;
-        excess = energy_of_error(share, real, energy, lift) / error_energy;
-        excess = comm_->all_reduce(std::isfinite(excess) ? excess : kExcessWithNoReading, MPI_MAX);
-      }
-      fits = excess <= 1;
-      if (!fits) real.put_back();
-      if (!fits || excess < kAim) unit_factor_ = std::max(unit_factor_ * excess / kAim, 1.0);
-    }
-    real.put_back();
+    fits = find_unit(real, least_unit, error_energy, [&]() -> std::optional<double> {
+      if (!comm_->all(std::abs(total(share) - energy) <= kMostChangeBySave * std::abs(energy)))
+        return {};
+      return energy_of_error(share, real, energy, lift);
+    });
   }
   checkpointer_->lend_memory(0);
-  if (!fits) unit_factor_ = 1;
   return fits;
+}
+
+bool SaveFit::fit(Trial& trial, const Findings& findings, double price, double error_energy) {
+  const double probe_energy = std::reduce(findings.shares.begin(), findings.shares.end());
+  const double lift = std::sqrt(price * probe_energy) / std::sqrt(error_energy);
+  const StateCopy& real = trial.real_state();
+  return find_unit(real, findings.item_unit * findings.report_unit, error_energy, [&] {
+    // As loud as a probe, it drowns any background that the energy takes away.
+    real.merge_with_state(
+        [=, &findings](double now, double was) { return (now - was) * lift * findings.amplitude; });
+    return std::abs(trial.rough_energy(findings.amplitude)) / probe_energy * error_energy;
+  });
 }
 
 }  // namespace sbx::run

@@ -3,31 +3,60 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <functional>
 #include <numeric>
 #include <utility>
 
 #include "base/square.hpp"
 #include "comm/communicator.hpp"
-#include "verify/main_grid.hpp"
+#include "record/nodes.hpp"
+#include "verify/places.hpp"
 
 namespace sbx::run {
 namespace {
 
 using Lines = std::array<std::vector<double>, 3>;
 
-constexpr std::int64_t kMostEntries = 8192;
 /// A node is loud from so many times the map's mean on.
 constexpr double kLoud = 4;
-
-std::int64_t entries_for(std::int64_t planes) { return std::min(planes, kMostEntries); }
 
 std::int64_t entry_of(std::int64_t plane, std::int64_t planes) {
   return std::min(plane, planes - 1) * entries_for(planes) / planes;
 }
 
-bool fits(const RoundOffMap& map, const Index3& grid) {
-  const auto size = [](const auto& line) { return std::ssize(line); };
-  return std::ranges::equal(map.shares, grid, {}, size, entries_for);
+/// Zeros for each grid that an array is dense on. The first such array gives its size.
+std::vector<ByPlane<double>> blank_planes(State& state) {
+  std::vector<ByPlane<double>> all;
+  for (std::size_t array = 0; array < state.size(); ++array) {
+    const Part& part = state[array];
+    const auto has_it = [&](const auto& known) { return is_on_grid(part, known.grid); };
+    if (part.constant || part.indices || std::ranges::any_of(all, has_it)) continue;
+    ByPlane<double>& planes = all.emplace_back(part.grid);
+    for (int axis = 0; axis < 3; ++axis) planes.entries[axis].resize(entries_for(part.grid[axis]));
+  }
+  return all;
+}
+
+/// Calls `work` with each entry of one list and that of the other.
+void for_each_pair(auto& first, const auto& second, const auto& work) {
+  for (std::size_t grid = 0; grid < std::min(first.size(), second.size()); ++grid) {
+    for (int axis = 0; axis < 3 && first[grid].grid == second[grid].grid; ++axis) {
+      for (std::size_t i = 0; i < first[grid].entries[axis].size(); ++i)
+        work(first[grid].entries[axis][i], second[grid].entries[axis][i]);
+    }
+  }
+}
+
+double entry_at(const ByPlane<double>& planes, int axis, std::int64_t plane) {
+  return planes.entries[axis][entry_of(plane, planes.grid[axis])];
+}
+
+/// Whether half of the entries are within this share of the middle one.
+bool is_level(std::vector<double> line, double share) {
+  const auto middle = line.begin() + std::ssize(line) / 2;
+  std::ranges::nth_element(line, middle);
+  const auto is_near = [&](double entry) { return std::abs(entry - *middle) < share * *middle; };
+  return 2 * std::ranges::count_if(line, is_near) >= std::ssize(line);
 }
 
 /// The highest size of a value in each plane of the box.
@@ -87,105 +116,135 @@ void RoundOffMapper::add(std::int64_t pass, std::int64_t steps_done, State& stat
                          std::span<const double> weights, double energy) {
   if (pass != pass_ || steps_done < steps_done_) resume(pass, 0, {});
   const auto steps = static_cast<double>(steps_done - std::exchange(steps_done_, steps_done));
-  const Part* main = main_part(state);
-  if (main == nullptr || !std::isfinite(energy)) return;
-  const Index3 grid = main->grid;
-  Lines now;
-  for (int axis = 0; axis < 3; ++axis) now[axis].resize(entries_for(grid[axis]));
+  if (!std::isfinite(energy)) return;
+  auto now = blank_planes(state);
+  if (planes_.empty()) planes_ = now;
   state.for_each([&](auto values, std::size_t array) {
     const Part& part = state[array];
-    if (weights[array] == 0 || !is_on_grid(part, grid) || values.empty()) return;
+    if (weights[array] == 0 || part.indices || values.empty()) return;
+    auto& [grid, entries] =
+        *std::ranges::find_if(now, [&](const auto& one) { return is_on_grid(part, one.grid); });
     const auto highest = highest_by_plane(values, part.box.extent);
     for (int axis = 0; axis < 3; ++axis) {
       for (auto plane = part.box.origin[axis]; const double size : highest[axis]) {
-        double& entry = now[axis][entry_of(plane++, grid[axis])];
+        double& entry = entries[axis][entry_of(plane++, grid[axis])];
         entry = std::max(entry, weights[array] * size * size);
       }
     }
   });
   energy_ += steps * energy;
-  for (int axis = 0; axis < 3; ++axis) {
-    planes_[axis].resize(now[axis].size());
-    for (std::size_t i = 0; i < now[axis].size(); ++i) planes_[axis][i] += steps * now[axis][i];
-  }
+  for_each_pair(planes_, now, [=](double& sum, double entry) { sum += steps * entry; });
 }
 
 RoundOffMap RoundOffMapper::map(std::int64_t pass, const comm::Communicator& comm,
                                 State& state) const {
-  const Part* main = main_part(state);
-  if (pass != pass_ || main == nullptr) return {};
+  if (pass != pass_) return {};
+  auto planes = planes_.empty() ? blank_planes(state) : planes_;
   std::vector<double> all;
-  for (int axis = 0; axis < 3; ++axis) {
-    const auto first = all.size();
-    all.insert(all.end(), planes_[axis].begin(), planes_[axis].end());
-    all.resize(first + entries_for(main->grid[axis]));
-  }
+  for_each_pair(planes, planes, [&](double entry, double /*the same*/) { all.push_back(entry); });
   double energy = energy_;
   comm::Reduction::together({comm.start_all_reduce(std::span(all), MPI_MAX),
                              comm.start_all_reduce(std::span(&energy, 1), MPI_SUM)});
-  const double before = fits(earlier_, main->grid) ? earlier_.energy : 0;
-  RoundOffMap map{before + energy};
+  RoundOffMap map{earlier_.energy + energy};
   if (!std::isnormal(map.energy)) return {};
-  auto entry = all.begin();
-  for (int axis = 0; axis < 3; ++axis) {
-    for (std::int64_t i = 0; i < entries_for(main->grid[axis]); ++i) {
-      const double sum = *entry++ + (before > 0 ? before * earlier_.shares[axis][i] : 0);
-      map.shares[axis].push_back(static_cast<float>(std::fmin(sum / map.energy, 1)));
+  auto highest = all.begin();
+  for_each_pair(planes, planes, [&](double& entry, double /*the same*/) { entry = *highest++; });
+  for_each_pair(planes, earlier_.shares,
+                [&](double& entry, float share) { entry += earlier_.energy * share; });
+  for (const auto& [grid, entries] : planes) {
+    ByPlane<float>& shares = map.shares.emplace_back(grid);
+    for (int axis = 0; axis < 3; ++axis) {
+      for (const double entry : entries[axis])
+        shares.entries[axis].push_back(static_cast<float>(std::fmin(entry / map.energy, 1)));
     }
   }
   return map;
 }
 
-LoudPlaces::LoudPlaces(const RoundOffMap& map, State& state, double most_share) {
-  const Part* main = main_part(state);
-  if (main == nullptr || !fits(map, main->grid)) return;
-  grid_ = main->grid;
-  for (int axis = 0; axis < 3; ++axis) {
-    for (const float share : map.shares[axis]) excess_[axis].push_back(std::fmax(share, 0.0F));
+LoudPlaces::LoudPlaces(const RoundOffMap& map, double most_share, double noise) {
+  // A shorter axis has too few nodes for equal errors to matter.
+  constexpr std::int64_t kShortestAxis = 8;
+  for (const auto& [grid, shares] : map.shares) {
+    OnGrid places{{grid}};
+    Lines& lines = places.loudness.entries;
+    bool varies = false;
+    for (int axis = 0; axis < 3; ++axis) {
+      lines[axis].assign(shares[axis].begin(), shares[axis].end());
+      if (grid[axis] < kShortestAxis) continue;
+      places.is_same_along[axis] = is_level(lines[axis], noise);
+      varies = varies || !places.is_same_along[axis];
+    }
+    // Random waves that fill the grid are as loud in each plane of every axis.
+    if (!varies) places.is_same_along = {};
+    const bool rounds_alike = std::ranges::count(places.is_same_along, true) > 0;
+    const double least = rounds_alike ? 0 : kLoud * mean_of_least(lines);
+    for (auto& line : lines) {
+      for (double& entry : line) entry = std::max(entry - least, 0.0);
+    }
+    const auto nodes = static_cast<double>(volume(grid));
+    const double share = nodes * mean_of_least(lines);
+    if (!(share > 0)) continue;
+    for (auto& line : lines) {
+      for (double& entry : line) entry *= nodes * std::min(most_share / share, 1.0);
+    }
+    places_.push_back(std::move(places));
   }
-  const double least = kLoud * mean_of_least(excess_);
-  for (auto& line : excess_) {
-    for (double& entry : line) entry = std::max(entry - least, 0.0);
-  }
-  const auto nodes = static_cast<double>(volume(grid_));
-  const double share = nodes * mean_of_least(excess_);
-  scale_ = share > 0 ? nodes * std::min(most_share / share, 1.0) : 0;
 }
 
-double LoudPlaces::excess_at(int axis, std::int64_t plane) const {
-  return excess_[axis][entry_of(plane, grid_[axis])];
-}
-
-double LoudPlaces::loudness(const Index3& node) const {
-  return scale_ * std::min({excess_at(0, node[0]), excess_at(1, node[1]), excess_at(2, node[2])});
+auto LoudPlaces::find(const Part& part) const -> const OnGrid* {
+  const auto found = std::ranges::find_if(
+      places_, [&](const OnGrid& one) { return is_on_grid(part, one.loudness.grid); });
+  return found == places_.end() ? nullptr : &*found;
 }
 
 void LoudPlaces::shape(State& state, double even) const {
-  if (empty()) return state.scale(std::sqrt(even));
-  scale_nodes(
-      state, grid_, [this](int axis, std::int64_t plane) { return excess_at(axis, plane); },
-      [&](double x, double y, double z) {
-        return even + scale_ * std::min({x, y, z});
-      });
   state.for_each([&]<class T>(std::span<T> values, std::size_t array) {
-    if (is_on_grid(state[array], grid_)) return;
-    for (T& value : values) value *= static_cast<T>(std::sqrt(even));
+    const OnGrid* places = find(state[array]);
+    if (places == nullptr) {
+      for (T& value : values) value *= static_cast<T>(std::sqrt(even));
+      return;
+    }
+    for_each_place(values, state[array].box, std::bind_front(entry_at, std::cref(places->loudness)),
+                   [=](T& value, double x, double y, double z) {
+                     value *= static_cast<T>(std::sqrt(even + std::min({x, y, z})));
+                   });
+  });
+}
+
+void LoudPlaces::add_noise(State& state, std::span<const double> sizes, double amplitude,
+                           std::uint64_t seed, bool spares_zeros) const {
+  state.for_each([&]<class T>(std::span<T> values, std::size_t array) {
+    const Part& part = state[array];
+    const OnGrid* places = find(part);
+    if (places == nullptr || sizes[array] == 0) return;
+    const Index3 strides{part.grid[1] * part.grid[2], part.grid[2], 1};
+    const auto along = [&](int axis, std::int64_t plane) {
+      return std::pair(entry_at(places->loudness, axis, plane),
+                       places->is_same_along[axis] ? 0 : plane * strides[axis]);
+    };
+    const double unit = 0x1p-63 * amplitude * sizes[array];
+    for_each_place(values, part.box, along, [&](T& value, auto x, auto y, auto z) {
+      const double loudness = std::min({x.first, y.first, z.first});
+      if (loudness == 0 || (spares_zeros && value == 0)) return;
+      const auto bits = bits_at(~((seed << 32) + array), x.second + y.second + z.second);
+      value += static_cast<T>(unit * std::sqrt(loudness) *
+                              static_cast<double>(static_cast<std::int64_t>(bits)));
+    });
   });
 }
 
 LoudPlaces LoudPlaces::with_surroundings() const {
   LoudPlaces wide = *this;
-  if (empty()) return wide;
-  wide.scale_ = static_cast<double>(volume(grid_));
-  for (int axis = 0; axis < 3; ++axis) {
-    const auto count = std::ssize(excess_[axis]);
-    for (std::int64_t from = 0; from < count; ++from) {
-      const double excess = excess_[axis][from];
-      for (std::int64_t to = 0; excess > 0 && to < count; ++to) {
-        // The axis may be periodic.
-        const auto distance = std::min(std::abs(to - from), count - std::abs(to - from));
-        wide.excess_[axis][to] = std::max(wide.excess_[axis][to],
-                                          excess / base::square(1 + static_cast<double>(distance)));
+  for (OnGrid& places : wide.places_) {
+    for (std::vector<double>& line : places.loudness.entries) {
+      const auto count = std::ssize(line);
+      for (std::int64_t from = 0; const double loudness : std::vector(line)) {
+        for (std::int64_t to = 0; loudness > 0 && to < count; ++to) {
+          // The axis may be periodic.
+          const auto distance = std::min(std::abs(to - from), count - std::abs(to - from));
+          line[to] = std::max(line[to], loudness / base::square(1 + static_cast<double>(distance)));
+        }
+        ++from;
       }
     }
   }

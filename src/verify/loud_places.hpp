@@ -2,6 +2,7 @@
 // few nodes may have nearly all of it. See journal/where-round-off-is-loud.md.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -17,13 +18,28 @@ class Communicator;
 namespace sbx::run {
 
 class State;
+struct Part;
+
+/// On a long axis, planes share an entry.
+inline std::int64_t entries_for(std::int64_t planes) {
+  return std::min<std::int64_t>(planes, 8192);
+}
+
+/// The entries for the planes of a grid.
+template <class T>
+struct ByPlane {
+  Index3 grid{};
+  std::array<std::vector<T>, 3> entries{};
+  static auto fields(auto& s) { return std::tie(s.grid, s.entries[0], s.entries[1], s.entries[2]); }
+};
 
 /// No node has made more of the round-off than the least of its three planes' entries. That is
-/// tight around a loud place, and the same on any boxes. On a long axis, planes share an entry.
+/// tight around a loud place, and the same on any boxes.
 struct RoundOffMap {
   double energy = 0;  ///< Of all the round-off, in the units of `Solver::energy`.
-  std::array<std::vector<float>, 3> shares{};  ///< Of that energy. Empty if it is 0.
-  static auto fields(auto& s) { return std::tie(s.energy, s.shares[0], s.shares[1], s.shares[2]); }
+  std::vector<ByPlane<float>> shares{};  ///< Of that energy, for each of the state's grids.
+
+  static auto fields(auto& s) { return std::tie(s.energy, s.shares); }
 };
 
 /// Adds up a pass's map from its real states.
@@ -45,31 +61,37 @@ class RoundOffMapper {
   RoundOffMap earlier_;
   /// This rank's in this start, as energies.
   double energy_ = 0;
-  std::array<std::vector<double>, 3> planes_;
+  std::vector<ByPlane<double>> planes_;
 };
 
-/// The nodes of a map that stand far above its mean. Even noise stands for the others' round-off.
+/// What a map has that white noise does not stand for: the nodes that are far above its mean, and
+/// the axes along which the field is the same, and so rounds alike.
 class LoudPlaces {
  public:
-  /// Together they count as at most `most_share` of the round-off, since the map is only a bound.
-  LoudPlaces(const RoundOffMap& map, State& state, double most_share);
+  /// The loud nodes count as at most `most_share` of the round-off. Planes whose entries differ by
+  /// under the share `noise` count as the same, so with 0 none do.
+  LoudPlaces(const RoundOffMap& map, double most_share, double noise = 0);
 
-  [[nodiscard]] bool empty() const { return !(scale_ > 0); }
-  /// The round-off that such a node has made, over the mean of all nodes. 0 for any other.
-  [[nodiscard]] double loudness(const Index3& node) const;
-  [[nodiscard]] const Index3& grid() const { return grid_; }
-  /// Multiplies the energy at each node by `even` plus its loudness.
+  [[nodiscard]] bool empty() const { return places_.empty(); }
+  /// Multiplies the energy at each node by `even` plus its round-off over the mean of all nodes.
+  /// That counts only at loud nodes, and on a grid that rounds alike.
   void shape(State& state, double even) const;
-  /// With what would reach the nodes around them, falling as the square of the distance, and with
-  /// no cap on their share.
+  /// Adds noise of `amplitude * sizes` in that shape, which is the same wherever the field is. With
+  /// `spares_zeros`, a value of 0 gets none.
+  void add_noise(State& state, std::span<const double> sizes, double amplitude, std::uint64_t seed,
+                 bool spares_zeros) const;
+  /// With what would reach the nodes around them, falling as the square of the distance.
   [[nodiscard]] LoudPlaces with_surroundings() const;
 
  private:
-  [[nodiscard]] double excess_at(int axis, std::int64_t plane) const;
+  struct OnGrid {
+    ByPlane<double> loudness;
+    std::array<bool, 3> is_same_along{};
+  };
 
-  Index3 grid_{};
-  std::array<std::vector<double>, 3> excess_;  ///< Of the map's entries.
-  double scale_ = 0;
+  [[nodiscard]] const OnGrid* find(const Part& part) const;
+
+  std::vector<OnGrid> places_;
 };
 
 }  // namespace sbx::run

@@ -17,12 +17,33 @@ namespace {
 
 constexpr std::size_t kMostDraws = 12;
 constexpr std::size_t kMostOrders = 8;
+/// Where the arrays' norm is the solver's, a probe's error has no more energy than the codec
+/// states, but for a rough reading.
+constexpr double kMostUnitOfSameNorm = 1.005;
+constexpr double kMarginOfSameNorm = 1.02;
 
 double sum_of(std::span<const double> values) { return std::reduce(values.begin(), values.end()); }
 
 /// An error's energy is a chi-squared sum over the modes that carry it, in a measurement as in the
 /// run. It passes this factor of its mean with a chance under e^-8.
 double luck_for(double spread) { return 1 + 4 * spread + 8 * spread * spread; }
+
+bool has_wave_pair(State& state) {
+  for (std::size_t array = 1; array < state.size(); ++array) {
+    if (state[array].item == state[array - 1].item) return true;
+  }
+  return false;
+}
+
+/// From a probe's error energy over what the codec states. For a field that is the error itself.
+/// For a wave pair it is a bound, which a real state may come nearer to than the probe does.
+double price_of_rounding(double unit, bool has_pair) {
+  constexpr double kNearPrice = 1.1;
+  if (unit <= 0.5 || unit >= 1 + budget::kSlackShare) return 2 * unit;
+  const bool is_same_norm =
+      unit <= kMostUnitOfSameNorm && (has_pair || unit >= 1 / kMostUnitOfSameNorm);
+  return is_same_norm ? std::max(unit * kMarginOfSameNorm, 1.0) : kNearPrice;
+}
 
 }  // namespace
 
@@ -37,6 +58,10 @@ bool note_order(Findings& findings, std::span<const exchange::Use> uses) {
   if (findings.costs.empty() || std::ranges::count(findings.orders, plans) > 0) return false;
   findings.orders.push_back(std::move(plans));
   return true;
+}
+
+bool is_price_of_same_norm(double item_unit, double rise) {
+  return item_unit >= rise && item_unit <= rise * kMostUnitOfSameNorm * kMarginOfSameNorm;
 }
 
 bool is_at_few_nodes(State& state, const Findings& findings) {
@@ -456,10 +481,7 @@ std::optional<StateCopy> NoiseChecks::checkpoint_error(std::uint64_t seed) {
     if (!(energy > 0) || !std::isfinite(energy)) return {};
     allowed = stated * (1e-7 * probe_energy() / energy);
   }
-  // The codec states a bound, which a real state may come nearer to than the probe does.
-  const double unit = energy / stated;
-  const bool is_same_norm = unit > 0.5 && unit < 1 + budget::kSlackShare;
-  findings_->item_unit = is_same_norm ? std::max(unit * (1 + budget::kSlackShare), 1.0) : 2 * unit;
+  findings_->item_unit = price_of_rounding(energy / stated, has_wave_pair(trial_->state()));
   followed_.save_scale = std::sqrt(probe_energy() / energy);
   trial_->state().scale(findings_->amplitude * followed_.save_scale);
   return trial_->copy_state();

@@ -24,6 +24,10 @@ std::vector<std::uint32_t> order_of(std::span<const exchange::Use> uses);
 /// `NoiseChecks::cover_step`: a use is known by its place, so its noise may have gone elsewhere.
 bool note_order(Findings& findings, std::span<const exchange::Use> uses);
 
+/// Whether the checks have found the codec's norm of the arrays to bound the solver's energy. Else
+/// the price comes from one draw, of which a few nodes may have had any share.
+bool is_price_of_same_norm(double item_unit, double rise);
+
 /// Whether much of the error in the state has gathered at a few nodes. Collective.
 bool is_at_few_nodes(State& state, const Findings& findings);
 

@@ -8,7 +8,6 @@
 
 #include "record/allotment.hpp"
 #include "record/nodes.hpp"
-#include "verify/main_grid.hpp"
 
 namespace sbx::run {
 namespace {
@@ -236,8 +235,7 @@ void MeasuredRounding::find_ties(std::size_t leader, std::span<const double> lar
 
 // White noise in a vacuum's stress or a C-PML's memory would be a lasting force that no run has. So
 // a pinned 0 gets none, and each value of an array with no energy gets the share that others do.
-void MeasuredRounding::add_round_off(double amplitude, std::uint64_t seed, const LoudPlaces* loud,
-                                     double loud_share) const {
+void MeasuredRounding::add_round_off(double amplitude, std::uint64_t seed) const {
   State& state = trial_->state();
   const auto& shares = findings_->shares;
   const bool has_memory = std::ranges::count(shares, 0) > 0;
@@ -255,21 +253,10 @@ void MeasuredRounding::add_round_off(double amplitude, std::uint64_t seed, const
     const codec::Pins* pins = own != nullptr && own->pins ? &*own->pins : nullptr;
     const double size = amplitude * identity_->sizes[array];
     const bool is_memory = shares[array] == 0;
-    const auto add = [&](const auto& size_at) {
-      for_each_node(
-          values, state[array], (seed << 32) + array, [=](T& value, auto bits, auto node) {
-            if (value == 0 && pins != nullptr && pins->has(&value - values.data())) return;
-            const double unit = 0x1p-63 * (is_memory ? share * value : size_at(node));
-            value =
-                static_cast<T>(value + unit * static_cast<double>(static_cast<std::int64_t>(bits)));
-          });
-    };
-    const Index3 grid = state[array].grid;
-    if (loud == nullptr || !is_on_grid(state[array], loud->grid()))
-      return add([=](std::int64_t /*node*/) { return size; });
-    add([=](std::int64_t node) {
-      const Index3 at{node / grid[2] / grid[1], node / grid[2] % grid[1], node % grid[2]};
-      return size * std::sqrt(1 + loud_share * loud->loudness(at));
+    for_each_node(values, state[array], (seed << 32) + array, [=](T& value, auto bits, auto) {
+      if (value == 0 && pins != nullptr && pins->has(&value - values.data())) return;
+      const double unit = 0x1p-63 * (is_memory ? share * value : size);
+      value = static_cast<T>(value + unit * static_cast<double>(static_cast<std::int64_t>(bits)));
     });
   });
 }

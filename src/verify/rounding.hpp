@@ -7,7 +7,6 @@
 
 #include "checkpoint/measured_arrays.hpp"
 #include "record/findings.hpp"
-#include "verify/loud_places.hpp"
 #include "verify/trial.hpp"
 
 namespace sbx::run {
@@ -34,10 +33,8 @@ class MeasuredRounding {
   void apply(std::span<const double> costs);
   /// Leaves noise in the state that has only what steps can make, such as no shear in water.
   void load_reachable_state(std::uint64_t seed = 1);
-  /// Adds a probe to the state, as far as rounding could. In the `loud` places it has more energy,
-  /// by their loudness times `loud_share`.
-  void add_round_off(double amplitude, std::uint64_t seed, const LoudPlaces* loud,
-                     double loud_share) const;
+  /// Adds a probe to the state, as far as rounding could.
+  void add_round_off(double amplitude, std::uint64_t seed) const;
   /// Adds what so many steps' rounding of the real state would, times `scale`, to the arrays with
   /// no energy.
   void add_real_round_off(std::int64_t steps, double scale, std::uint64_t seed) const;

@@ -6,13 +6,24 @@
 #include <utility>
 
 #include "comm/communicator.hpp"
-#include "verify/main_grid.hpp"
+#include "verify/places.hpp"
 
 namespace sbx::run {
 namespace {
 
 /// Most of a halo's noise goes to so many planes on either side of its seam.
 constexpr std::int64_t kReach = 2;
+
+/// The largest array that changes and is dense over a box, or null.
+const Part* main_part(State& state) {
+  const Part* largest = nullptr;
+  for (std::size_t array = 0; array < state.size(); ++array) {
+    const Part& part = state[array];
+    if (part.constant || part.indices) continue;
+    if (largest == nullptr || volume(part.grid) > volume(largest->grid)) largest = &part;
+  }
+  return largest;
+}
 
 double share_of_nodes(const Seam& seam, const Index3& grid) {
   return 2 * kReach / static_cast<double>(std::max<std::int64_t>(grid.at(seam.axis), 1));
@@ -53,12 +64,20 @@ void gather_at_seams(State& state, std::span<const Seam> seams, double share) {
     for (auto plane = seam.plane - kReach; plane < seam.plane + kReach; ++plane)
       weights[{seam.axis, (plane + kReach * planes) % planes}] += share * seam.weight / total;
   }
-  const auto along = [&](int axis, std::int64_t plane) {
-    const auto found = weights.find({axis, plane});
-    return found == weights.end() ? 0 : found->second;
-  };
-  scale_nodes(state, grid, along,
-              [=](double x, double y, double z) { return 1 - share + x + y + z; });
+  state.for_each([&]<class T>(std::span<T> values, std::size_t array) {
+    const Part& part = state[array];
+    if (part.indices) return;
+    // An array may have several values at each node, side by side.
+    const auto along = [&](int axis, std::int64_t plane) {
+      const bool is_alike = std::abs(part.grid[axis] - grid[axis]) <= 1;
+      const auto found =
+          weights.find({axis, is_alike ? plane : plane * grid[axis] / part.grid[axis]});
+      return found == weights.end() ? 0 : found->second;
+    };
+    for_each_place(values, part.box, along, [=](T& value, double x, double y, double z) {
+      value *= static_cast<T>(std::sqrt(1 - share + x + y + z));
+    });
+  });
 }
 
 }  // namespace sbx::run

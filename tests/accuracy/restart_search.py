@@ -12,7 +12,8 @@ Each solver protects its arrays in a norm that differs from its energy's. Even s
 | background | The weighted field has a constant part, which has no energy |
 | weights | The weights are even, and the energy's are not |
 | positive | The same, in a field that stays just over 0. Its energy refuses any other |
-| float | The same as `weights`, and the energy is summed in float |
+| float | The same as `positive`, and the energy is summed in float and then scaled |
+| heavy | The weights are even, and a few nodes have most of an error's energy |
 """
 import contextlib
 import math
@@ -28,7 +29,7 @@ import numpy as np
 import sbx
 from tests.accuracy.one_mode_search import comm, log_uniform, search
 
-FAMILIES = ("density", "background", "weights", "positive", "float")
+FAMILIES = ("density", "background", "weights", "positive", "float", "heavy")
 GRID, STEPS, STOP, TOLERANCE, COURANT2 = (64, 24, 32), 160, 100, 1e-4, 0.1
 
 
@@ -39,19 +40,22 @@ def judge(seed: int) -> dict[str, Any]:
     box = sbx.Box((half * comm.rank, 0, 0), (half, *GRID[1:]))
     is_light = np.arange(GRID[2]) < draw.randint(2, 12)
     weight = np.where(is_light, 1 if family == "background" else log_uniform(draw, 30, 1e3), 1)
-    link = np.minimum(weight, np.roll(weight, -1))
+    if family == "heavy":
+        weight = np.ones(box.extent)
+        weight[5, 6, 7] = 1e7**comm.rank
+    link = np.minimum(weight, np.roll(weight, -1, -1))
     background = log_uniform(draw, 10, 100) if family == "background" else 0
     noise = np.random.default_rng([seed, comm.rank]).normal(size=(2, *box.extent))
     # Each rank's part is a box of its own, with waves in the dense layer.
     first = (noise + np.roll(noise, 1, 2) + np.roll(noise, 1, 3)) / weight + background
-    if family == "positive":  # One plane is at rest, apart from the others.
+    if family in ("positive", "float"):  # One plane is at rest, apart from the others.
         first += 60
-        first[:, 0] = 0.1
+        first[:, 0] = 0.1 if family == "positive" else 0.04
     kept: dict[int, Any] = {}
 
     def force(u: Any) -> Any:
         stress = link * (np.roll(u, -1, 2) - u)
-        along_y = np.roll(u, 1, 1) + np.roll(u, -1, 1) - 2 * u
+        along_y = (np.roll(u, 1, 1) + np.roll(u, -1, 1) - 2 * u) * (family != "heavy")
         return COURANT2 * (stress - np.roll(stress, 1, 2) + weight * along_y)
 
     def energy(state: Any) -> float:
@@ -59,8 +63,9 @@ def judge(seed: int) -> dict[str, Any]:
         return float(np.sum(weight * (u - before)**2 - before * force(u)))
 
     def own_energy(state: Any) -> float:
-        assert level == "always" or family != "positive" or comm.allreduce(state.min() <= 0) == 0
-        return float(np.float32(energy(state))) if family == "float" else energy(state)
+        if level == "round_off" and family == "positive":
+            assert comm.allreduce(state.min() <= 0) == 0
+        return 0.1 * float(np.float32(10 * energy(state))) if family == "float" else energy(state)
 
     def start(folder: Path) -> float:
         state = u, before = first.astype(np.float32)

@@ -99,6 +99,44 @@ TYPED_TEST(NormTest, EveryBoundHoldsOnHardData) {
   }
 }
 
+// Few coefficients of the smooth cell are over a step, and all of the rough one's.
+TYPED_TEST(NormTest, TheErrorsOfEqualBricksCancelInASum) {
+  constexpr Index3 kCell{16, 16, 16};
+  constexpr std::int64_t kCells = 64;
+  const Index3 grid{kCells * kCell[0], kCell[1], kCell[2]};
+  for (const auto& [kind, bound] : {std::pair{Kind::waves, 3e-2}, {Kind::noise, 1e-3}}) {
+    const auto cell = make_values<TypeParam>(kind, kCell, 4);
+    Trip<TypeParam> trip{grid, {}, Norm::l2, bound};
+    std::vector<Box> boxes;
+    for (std::int64_t i = 0; i < kCells; ++i) {
+      trip.values.insert(trip.values.end(), cell.begin(), cell.end());
+      boxes.push_back({{i * kCell[0], 0, 0}, kCell});
+    }
+    trip.run(boxes);
+    const Reals error = minus(trip.restored, trip.values);
+    Reals sum(cell.size());
+    for (std::size_t i = 0; i < error.size(); ++i) sum[i % sum.size()] += error[i];
+    EXPECT_LT(trip.squared_norm(sum), 1.5 * trip.squared_norm(error)) << bound;
+  }
+}
+
+TYPED_TEST(NormTest, AnAbsoluteBoundHoldsForWholeComplexValues) {
+  const Index3 grid{20, 21, 30};
+  auto values = make_values<TypeParam>(Kind::waves, grid, 5);
+  const Field<TypeParam> field{.name = "x",
+                               .values = values,
+                               .grid = grid,
+                               .box = {.extent = grid},
+                               .norm = Norm::absolute,
+                               .bound = 1e-3,
+                               .is_complex = true};
+  std::vector<TypeParam> restored(values.size());
+  decode_field<TypeParam>(encode_field(field, 0).bytes, field.box, restored);
+  const Reals error = minus(restored, values);
+  for (std::size_t i = 0; i < error.size(); i += 2)
+    ASSERT_LE(std::hypot(error[i], error[i + 1]), field.bound);
+}
+
 TYPED_TEST(NormTest, BoundsHoldNearTheTypesPrecision) {
   const Index3 grid{9, 21, 30};
   const auto values = make_values<TypeParam>(Kind::waves, grid, 2);

@@ -49,3 +49,9 @@ def test_a_twin_on_a_small_grid_goes_on_until_it_shows_the_mode(tmp_path: Path) 
     pytest.param(1008, "wave", id="a wave gains nothing at its turn")])
 def test_a_mode_that_a_search_got_past_the_verdict(seed: int, family: str) -> None:
     mpirun([PYTHON, ROOT / "tests/accuracy/twin_search.py", str(seed), "1", family], (1, 1))
+
+
+def test_a_chain_of_modes_that_balances_by_chance() -> None:
+    search = ROOT / "tests/accuracy/twin_search.py"
+    mpirun([PYTHON, search, "82034", "1", "closed_chain", "6"], (1, 1),
+           env={"OPENBLAS_NUM_THREADS": "1"})

@@ -171,6 +171,14 @@ Gains measure_gains(Trial& trial, const Identity& identity, const Findings& find
   return gains;
 }
 
+std::vector<double> sizes_with_energy(const Identity& identity, const Findings& findings) {
+  Numbers sizes = identity.sizes;
+  for (std::size_t array = 0; array < sizes.size(); ++array) {
+    if (findings.shares[array] == 0) sizes[array] = 0;
+  }
+  return sizes;
+}
+
 bool may_hear_loud_places(Trial& trial, const Identity& identity, const Findings& findings,
                           const LoudPlaces& loud, double round_off, std::int64_t steps,
                           std::span<const double> squares, const Units& units) {
@@ -184,8 +192,7 @@ bool may_hear_loud_places(Trial& trial, const Identity& identity, const Findings
   Numbers own(trial.subject().solver->traces.receivers.size());
   for (std::uint64_t draw = 1; draw <= kDraws; ++draw) {
     trial.load_rest();
-    trial.add_probe(identity.sizes, 1, draw);
-    around.shape(trial.state(), 0);
+    around.add_noise(trial.state(), sizes_with_energy(identity, findings), 1, draw, false);
     std::ranges::transform(own, trial.sample(), own.begin(),
                            [=](double sum, double now) { return sum + unit * now * now; });
   }

@@ -21,6 +21,9 @@ struct Gains {
 Gains measure_gains(Trial& trial, const Identity& identity, const Findings& findings,
                     std::span<const double> squares);
 
+/// The probe's, with 0 for each array that has no energy.
+std::vector<double> sizes_with_energy(const Identity& identity, const Findings& findings);
+
 /// Whether a trace could pass its limit if all that the `loud` places make of this `round_off`
 /// stayed around them for the run's `steps`. It takes no step. Collective.
 bool may_hear_loud_places(Trial& trial, const Identity& identity, const Findings& findings,

@@ -30,7 +30,8 @@ void ErrorHistory::count(const Totals& totals, const std::optional<Findings>& fi
   }
   const double by_restarts = ledger.spent_on_restarts() - on_restarts_;
   const double by_steps = ledger.spent() - ledger.spent_on_restarts() - on_steps_;
-  before_rise_ += std::max(by_steps + by_restarts, 0.0) / rise_;
+  before_rise_ += std::max(by_steps + by_restarts, 0.0) / rise();
+  old_reading_ = findings ? findings->price_reading : 0;
   note_charges(ledger);
 
   // The sums differ by round-off even if no step was taken.
@@ -55,8 +56,15 @@ void ErrorHistory::count_noise(double energy, std::uint64_t layout) {
   }
 }
 
+// A price's reading goes as the inverse of its rise, apart from chance and the margin for that.
 void ErrorHistory::note_prices(const Findings& findings) {
-  if (findings.rise > 0) rise_ = findings.rise;
+  if (findings.rise == 0) return;
+  if (rise_ == 0) {
+    const double chance = 1.25 + 8 * findings.spread;
+    const double ratio = chance * findings.price_reading / old_reading_;
+    before_rise_ /= std::max(findings.rise * (ratio > 0 ? std::min(ratio, 1.0) : 1), 1.0);
+  }
+  rise_ = findings.rise;
 }
 
 void ErrorHistory::note_charges(const budget::Ledger& ledger) {
@@ -64,7 +72,8 @@ void ErrorHistory::note_charges(const budget::Ledger& ledger) {
   on_steps_ = ledger.spent() - on_restarts_;
 }
 
-void ErrorHistory::forget_places() {
+void ErrorHistory::forget() {
+  rise_ = 0;
   steps_given_up_ = kAnyPass;
   noise_ = kSeveralLayouts;
 }
@@ -80,7 +89,7 @@ bool ErrorHistory::has_other_rounding(const Findings& findings) const {
 }
 
 double ErrorHistory::undercharge() const {
-  const double factor = before_rise_ * rise_ / (on_steps_ + on_restarts_);
+  const double factor = before_rise_ * rise() / (on_steps_ + on_restarts_);
   return factor > 1 + 1e-9 ? factor : 1;
 }
 
@@ -88,7 +97,7 @@ bool ErrorHistory::is_well_formed() const {
   const auto is_in_grid = [](const Seam& seam) {
     return seam.axis < 3 && seam.plane >= 0 && seam.plane >> 62 == 0 && seam.weight >= 0;
   };
-  return rise_ > 0 && before_rise_ >= 0 && std::ranges::all_of(seams_, is_in_grid) &&
+  return rise_ >= 0 && before_rise_ >= 0 && std::ranges::all_of(seams_, is_in_grid) &&
          std::ranges::all_of(present_seams_, is_in_grid);
 }
 

@@ -24,7 +24,7 @@ class ErrorHistory {
   /// The ledger has raised its charges for the errors that were counted.
   void note_charges(const budget::Ledger& ledger);
   /// For a store of a release that kept no history.
-  void forget_places();
+  void forget();
 
   /// Whether noise has entered where that of these `findings` does not, or may have.
   [[nodiscard]] bool has_moved(const Findings& findings, bool has_noise) const;
@@ -32,6 +32,7 @@ class ErrorHistory {
   [[nodiscard]] bool has_other_rounding(const Findings& findings) const;
   /// What the errors would cost at the present prices, over what was booked. It is at least 1.
   [[nodiscard]] double undercharge() const;
+  [[nodiscard]] double rise() const { return rise_ > 0 ? rise_ : 1; }
   /// Of all the boxes that have had noise.
   [[nodiscard]] const std::vector<Seam>& seams() const { return seams_; }
 
@@ -54,7 +55,8 @@ class ErrorHistory {
   double on_restarts_ = 0;
   double before_rise_ =
       0;             ///< Those errors' energy, each over the rise that its price allowed for.
-  double rise_ = 1;  ///< That of the present prices.
+  double rise_ = 1;  ///< That of the present prices, or 0 if an earlier release made them.
+  double old_reading_ = 0;             ///< Their `Findings::price_reading` then. It is not stored.
   std::uint64_t noise_ = kNoNoise;     ///< Or the `Findings::layout` of all the noise.
   std::vector<std::uint8_t> rounded_;  ///< A flag for each kind of rounding that restarts have had.
   std::vector<Seam> seams_;

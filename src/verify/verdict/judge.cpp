@@ -87,7 +87,7 @@ bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
   if (stored_.step != step || stored_.tier != Tier::pending) settle(step, Tier::pending);
   run.surges = stored_.surges;
   // The map is only a bound, and the tests have a wide margin on round-off.
-  const LoudPlaces loud(stored_.round_off, *state_, 1);
+  const LoudPlaces loud(stored_.round_off, 1);
   run.loud_places = &loud;
   while (true) {
     const base::Stopwatch watch;

@@ -1,5 +1,7 @@
 #include "verify/verdict/stored.hpp"
 
+#include <algorithm>
+
 #include "base/serial.hpp"
 
 namespace sbx::run {
@@ -8,6 +10,14 @@ namespace {
 using Serial = base::Serial<base::Integers::fixed>;
 
 constexpr std::uint8_t kFormatVersion = 4;
+
+bool is_well_formed(const ByPlane<float>& shares) {
+  const auto fits = [](const std::vector<float>& line, std::int64_t planes) {
+    return planes > 0 && std::ssize(line) == entries_for(planes) &&
+           std::ranges::all_of(line, [](float share) { return share >= 0 && share <= 1; });
+  };
+  return std::ranges::equal(shares.entries, shares.grid, fits);
+}
 
 }  // namespace
 
@@ -40,8 +50,9 @@ StoredVerdict StoredVerdict::read(std::span<const std::byte> bytes) {
     Serial::read(in, progress.draws);
   }
   if (version > 3) Serial::read(in, stored.round_off);
-  version > 3 ? Serial::read(in, stored.history) : stored.history.forget_places();
+  version > 3 ? Serial::read(in, stored.history) : stored.history.forget();
   in.expect_end();
+  if (!std::ranges::all_of(stored.round_off.shares, is_well_formed)) in.fail("no such map");
   if (!stored.history.is_well_formed()) in.fail("no such history");
   if (stored.tier > Verdict::Tier::twin || progress.trying > Verdict::Tier::twin ||
       progress.trying < Verdict::Tier::faded || progress.age < 0 || progress.draws.count < 0) {

@@ -218,6 +218,9 @@ class Tiers {
   /// Loads a draw of the errors that have balanced, with about this energy.
   std::function<void(std::int64_t)> load_draw_;
   double draw_energy_ = 0;
+  /// What round-off does to the energy of such a draw in a step, and to the loud real state's.
+  double draw_scatter_ = 0;
+  double real_scatter_ = 0;
 };
 
 void Tiers::step() {
@@ -350,6 +353,8 @@ bool Tiers::balances_within(std::int64_t most_steps, double most, bool is_real) 
         std::sqrt(std::max((squares - drift * drift / count) / std::max(count - 1, 1.0),
                            least_scatter * least_scatter * static_cast<double>(length)));
     const double doubt = scatter * std::sqrt(count);
+    (is_real ? real_scatter_ : draw_scatter_) =
+        std::max(scatter, unseen) / std::sqrt(static_cast<double>(length));
     const double limit = most * count * static_cast<double>(length);
     const double swung = count * static_cast<double>(length) /
                          static_cast<double>(std::min(kStepsOfASwing, most_steps));
@@ -446,11 +451,16 @@ bool Tiers::has_no_driven_mode(std::int64_t most_steps, double energy) {
       modes += static_cast<double>(volume(trial_->state()[array].grid));
   }
   const double drive = least_drive(modes / std::max(exposure(), 1e-12));
+  // A field at few nodes has more round-off. It is best lowered until the draw has as much. A
+  // draw balances in so few steps that its scatter is mostly known by its floor.
+  constexpr double kScatterOverFloor = 4;
+  const double size = std::sqrt(std::fmin(kScatterOverFloor * draw_scatter_ / real_scatter_, 1));
   const double a_step =
-      2 * drive / static_cast<double>(run_.steps) * std::sqrt(energy * draw_energy_ / modes);
+      2 * drive / static_cast<double>(run_.steps) * size * std::sqrt(energy * draw_energy_ / modes);
   const auto swing = static_cast<double>(std::min(kStepsOfASwing, most_steps));
 
-  std::int64_t steps_left = std::max(most_steps, kMostSamples * period_);
+  // A twin would take more.
+  std::int64_t steps_left = std::max(run_.steps, kMostSamples * period_);
   for (std::int64_t length = period_;;) {
     const auto steps = static_cast<double>(length);
     const double least_scatter = a_step * steps * std::min(steps / swing, 1.0);
@@ -459,7 +469,7 @@ bool Tiers::has_no_driven_mode(std::int64_t most_steps, double energy) {
     while (std::ssize(gains) < kMostSamples && share <= kMostVariance) {
       if ((steps_left -= length) < 0) return false;
       load_draw_(std::ssize(gains));
-      trial_->real_state().add_to_state(progress_->scale);
+      trial_->real_state().add_to_state(size * progress_->scale);
       const double first = first_energy();
       const Energy last = exact_steps(length);
       gains.push_back((last.energy - *last.net_input - first) / least_scatter);
@@ -472,7 +482,9 @@ bool Tiers::has_no_driven_mode(std::int64_t most_steps, double energy) {
       if (share < 1 && std::pow(share * std::exp(1 - share), freedom / 2) <= kOddsOfHiding)
         return true;
     }
-    // The share falls by the cube of the length at best.
+    // The share falls by the cube of the length at best, and past a swing only by the length.
+    if (steps >= swing && steps * share / kMostVariance > static_cast<double>(steps_left))
+      return false;
     length *= std::lround(std::clamp(std::cbrt(share / kMostVariance), 2.0, 16.0));
   }
 }

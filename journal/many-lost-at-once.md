@@ -41,6 +41,8 @@ By seats, a spare takes the place of the machine that it replaces, and the group
 - Its age goes by steps, since restarts may come faster than eight saves, and would reset a count.
 - Up to 128 machines, 2% are at most two, which the ring survives. Those jobs and all with an archive are placed as before.
 
+Since 0.8 the manifests [count the saves](one-rule-for-copies.md), and a job with [a slow archive](a-slow-archive.md) keeps an anchor too.
+
 ## Counts on the real protocol
 
 `tests/checkpoint/anchor_test.cpp` runs it on 1,000 simulated machines, and makes 300,000 draws over the files that they then hold.

@@ -34,6 +34,8 @@ int CopyJudge::wanted(const checkpoint::PieceSet& set) const {
     for (int p = 0; p < std::ssize(set.pieces); ++p)
       has_extra |= catalog_->count_copies({set.id, p}).on_machines > quota.least;
     if (!has_extra) copies = quota.least;
+  } else if (manifest_->copies_of(set) == quota.least) {
+    copies = quota.least;
   }
   const int machines = catalog_->machine_count().value_or(std::ssize(manifest_->machines));
   return std::min(std::max(copies, set.is_of_series() ? 0 : logged_->copies), machines);

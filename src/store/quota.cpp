@@ -25,7 +25,7 @@ Quotas::Quotas(const Manifest& manifest, Cover cover, bool may_be_large)
 Quota Quotas::of(const PieceSet& set) const {
   if (set.is_of_series()) return of(*manifest_->series_named(set.items[0].name));
   const int saved = manifest_->copies_of(set);
-  int wanted = saved;
+  int wanted = set.id == manifest_->state().id ? saved : with_extra(saved);
   if (set.id == manifest_->state().id && cover_ == Cover::nothing) {
     if (outlives_two(saved, manifest_->machines.size())) wanted = saved + 1;
     if (is_large_) wanted = std::max({saved, kGroupSize, copies_of_kept_sets(*manifest_)});
@@ -36,7 +36,13 @@ Quota Quotas::of(const PieceSet& set) const {
 Quota Quotas::of(const SeriesIndex& series) const {
   const bool has_fourth = is_large_ && cover_ != Cover::archive && !series.has_own_copies &&
                           series.copies == kGroupSize - 1;
-  return {has_fourth ? kGroupSize : series.copies, manifest_->least_copies_of(series)};
+  const int wanted = series.has_own_copies ? series.copies : with_extra(series.copies);
+  return {has_fourth ? kGroupSize : wanted, manifest_->least_copies_of(series)};
+}
+
+int Quotas::with_extra(int saved) const {
+  const bool was_lean = saved == 2 && manifest_->copies_of(manifest_->state()) >= 2;
+  return was_lean && cover_ != Cover::archive ? Quota::of_kept(saved, is_large_).wanted : saved;
 }
 
 }  // namespace sbx::checkpoint

@@ -54,6 +54,9 @@ class Quotas {
   Quota of(const SeriesIndex& series) const;
 
  private:
+  /// For a kept set or a frame. One that has two copies was saved on full disks.
+  int with_extra(int saved) const;
+
   const Manifest* manifest_;
   Cover cover_;
   bool is_large_;

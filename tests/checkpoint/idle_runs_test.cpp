@@ -156,6 +156,35 @@ TEST(IdleRuns, OutliveAnyTwoMachinesWhileTheyAreStopped) {
   });
 }
 
+TEST(IdleRuns, LeaveTheirRackAgainAfterJobsThatHadNoOther) {
+  for (const bool is_short : {true, false}) {
+    History history(0, 4, 4);
+    history.plan.racks = "xxxyxyzz";
+    const auto story = [&] {
+      history.finish_a_shot();
+      history.site.machines[3].disk.wipe();
+      history.plan.machines = is_short ? std::vector{0, 1, 2} : std::vector{0, 1, 2, 4};
+      history.tend();
+      history.plan.machines = {0, 1, 2, 4, 5, 6, 7};
+      history.tend();
+    };
+    EXPECT_EQ(verdict(history.schedule, story), "");
+  }
+}
+
+TEST(IdleRuns, CountNoDamagedCopyAsTheyReplaceALostOne) {
+  after_a_shot({0, 3}, 6, [](History& history) {
+    const std::set<int> holders = holders_of_a_piece(history);
+    const std::string name = piece_name({history.result().id(), 0});
+    Disk& damaged = history.site.machines[*holders.rbegin()].disk;
+    const Buffer sound = *damaged.durable_files().at(name);
+    damaged.damage(name);
+    history.site.machines[*holders.begin()].disk.wipe();
+    history.tend();
+    EXPECT_EQ(*damaged.durable_files().at(name), sound);
+  });
+}
+
 TEST(IdleRuns, AreRepairedPastARowOfFullDisks) {
   after_a_shot({0, 1}, 16, [](History& history) {
     history.site.machines[2].disk.wipe();
@@ -195,6 +224,27 @@ class IdleMembers final : public Members {
   Site* site_;
   std::set<int> idle_;
 };
+
+TEST(IdleRuns, LoseTheirRescuedCopiesOnlyOnceNoMemberHasTheirStore) {
+  after_a_shot({0}, 6, [](History& history) {
+    history.lose_faster_than_restarts({0, 3});
+    const std::int64_t rescued = count_rescued(history.site);
+    ASSERT_GT(rescued, 0);
+    const int idle = std::exchange(history.plan.machines[1], history.take_spare());
+    const std::int64_t on_idle =
+        std::ssize(list_rescued(history.site.machines[idle].disk, "/a/store"));
+    for (const int machine : history.plan.machines) {
+      Disk& disk = history.site.machines[machine].disk;
+      if (!disk.list(kFinishedStore).empty()) disk.rename(kFinishedStore, "/a/deleted");
+    }
+    history.plan.settings.has_members = history.plan.settings.shares_stores = true;
+    for (const std::set<int>& members : {std::set{idle}, std::set<int>()}) {
+      history.plan.roots.members = std::make_shared<IdleMembers>(history.site, members);
+      history.run(history.plan_of("/a/store"));
+      EXPECT_EQ(count_rescued(history.site), members.empty() ? on_idle : rescued);
+    }
+  });
+}
 
 TEST(IdleRuns, FetchWhatOnlyIdleMembersHaveStoredOrRescued) {
   for (const bool is_rescued : {false, true}) {

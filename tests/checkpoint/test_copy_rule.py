@@ -70,3 +70,15 @@ def test_extra_copies_come_back_once_the_disks_have_room(tmp_path: Path) -> None
     assert not all(path.exists() for path in copies)
     start(TEND, tmp_path, machines=3)
     assert all(path.exists() for path in copies)
+
+
+def test_frames_that_were_saved_on_full_disks_get_their_extra_copy(tmp_path: Path) -> None:
+    start(COUNTER, tmp_path, "shot", 10, -1, machines=3)
+    part = min(folder_of(tmp_path, 0).glob("*.list")).stem
+    name = f"{part}-rank0.piece"
+    with pytest.MonkeyPatch.context() as patch:
+        fill_disks(tmp_path, patch, [tmp_path / f"stores/{m}/*/*/{name}" for m in range(3)])
+        start(COUNTER, tmp_path, "shot", 20, -1, machines=3)
+    assert len(copies_of(tmp_path, name)) == 2
+    start(TEND, tmp_path, machines=3)
+    assert len(copies_of(tmp_path, name)) == 3

@@ -14,6 +14,7 @@ struct OtherRuns::Opened {
   bool is_large_enough = false;  ///< Whether this job has nearly as many machines as the run.
   Cover cover = Cover::parent;   ///< Of the checkpoint at hand.
   Fallback fallback{};           ///< Likewise.
+  std::vector<int> machines{};   ///< Those of this job that stand for the run's own.
   std::map<int, Inventory> inventories{};
   std::map<PieceId, std::vector<int>> holders{};
   std::vector<PieceSet> sets{};  ///< With their present holders.
@@ -45,7 +46,7 @@ struct OtherRuns::Opened {
     return false;
   }
   bool has_more_than(const SetId& set, int copies) const {
-    return has_piece(set, [=](int, const auto& machines) { return std::ssize(machines) > copies; });
+    return has_piece(set, [=](int, const auto& held) { return std::ssize(held) > copies; });
   }
 };
 

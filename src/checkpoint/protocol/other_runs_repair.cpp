@@ -137,10 +137,13 @@ bool OtherRuns::can_read(const Opened& other) const {
   });
 }
 
-Placement OtherRuns::ring_of(const Opened& other) const {
+Placement OtherRuns::ring_of(Opened& other) const {
   const Placement& whole = cluster_->placement();
   const std::vector<std::string>& names = other.roster.groups[0];
-  if (whole.machines().size() <= names.size()) return whole;
+  // A smaller job may have shortened the roster.
+  const std::size_t size = std::max(names.size(), other.manifest.machines.size());
+  other.machines = whole.seats();
+  if (whole.machines().size() <= size) return whole;
   const std::set listed(names.begin(), names.end());
   const std::set<int> unfit = unfit_machines(other);
   std::vector<int> seats;
@@ -150,18 +153,30 @@ Placement OtherRuns::ring_of(const Opened& other) const {
     seats.push_back(machine);
     ++rack_size[whole.machines()[machine].rack];
   };
+  const auto size_of_rack = [&](int machine) {
+    const auto rack = rack_size.find(whole.machines()[machine].rack);
+    return rack == rack_size.end() ? 0 : rack->second;
+  };
+  const auto fill_to = [&](std::size_t count) {
+    while (seats.size() < count && !rest.empty()) {
+      const auto next = std::ranges::min_element(rest, {}, [&](int machine) {
+        return std::pair(!other.has_manifest(machine), size_of_rack(machine));
+      });
+      seat(*next);
+      rest.erase(next);
+    }
+  };
   // Each run begins elsewhere, so that no machine takes the place of a lost one in them all.
   for (std::size_t i = 0; i < whole.machines().size(); ++i) {
     const auto machine = static_cast<int>((i + (other.run() >> 32)) % whole.machines().size());
     if (unfit.contains(machine)) continue;
     listed.contains(cluster_->names()[machine]) ? seat(machine) : rest.push_back(machine);
   }
-  while (seats.size() < names.size() && !rest.empty()) {
-    const auto next = std::ranges::min_element(rest, {}, [&](int machine) {
-      return std::pair(!other.has_manifest(machine), rack_size[whole.machines()[machine].rack]);
-    });
-    seat(*next);
-    rest.erase(next);
+  fill_to(size);
+  other.machines = seats;
+  if (rack_size.size() == 1) {
+    std::erase_if(rest, [&](int machine) { return size_of_rack(machine) > 0; });
+    fill_to(2 * size);
   }
   return whole.among(std::move(seats));
 }
@@ -207,11 +222,13 @@ OtherRuns::Lack OtherRuns::find_lack(const Opened& other, const Placement& ring)
   const std::set<int> unfit = unfit_machines(other);
   bool lacks_extras = false;
   const Fallback none;
-  const auto lacks = [&](const SetId& set, Quota quota) {
+  const auto lacks = [&](const SetId& set, Quota quota, int saved) {
     const Fallback& fallback = set == manifest.state().id ? other.fallback : none;
     quota = affordable(other, quota);
     // Full disks give up all the extra copies, and a machine that is gone takes only some.
-    const bool has_shed = quota.wanted > quota.least && !other.has_more_than(set, quota.least);
+    const bool was_lean = saved == quota.least && set != manifest.state().id;
+    const bool has_shed =
+        quota.wanted > quota.least && (was_lean || !other.has_more_than(set, quota.least));
     return other.has_piece(set, [&](int rank, const std::vector<int>& all) {
       const std::vector<int> holders = on_ring(ring, all);
       if (!cluster_->next_holder({nullptr, rank, quota}, ring, fallback, holders, unfit))
@@ -227,12 +244,13 @@ OtherRuns::Lack OtherRuns::find_lack(const Opened& other, const Placement& ring)
     with_manifest += other.has_manifest(machine) ? 1 : 0;
     is_short |= !other.has_manifest(machine) && !unfit.contains(machine);
   }
-  for (const PieceSet& set : manifest.sets) is_short |= lacks(set.id, quotas.of(set));
+  for (const PieceSet& set : manifest.sets)
+    is_short |= lacks(set.id, quotas.of(set), manifest.copies_of(set));
   auto with_list = holders_of_lists(other.inventories);
   for (const auto& part : manifest.parts()) {
     const Quota quota = quotas.of(*part.series);
     const auto lists = std::ssize(with_list[part.set]);
-    is_short |= lacks(part.set, quota);
+    is_short |= lacks(part.set, quota, part.series->copies);
     is_short |= lists > 0 && lists < std::min<std::int64_t>(quota.least, with_manifest);
   }
   if (is_short) return Lack::lost_copies;
@@ -270,7 +288,7 @@ Task<> OtherRuns::repair(Opened& other, const Placement& ring) const {
   Roster roster = other.roster;
   if (other.is_large_enough) {
     roster.groups[0].clear();
-    for (const int machine : ring.seats()) roster.groups[0].push_back(cluster_->names()[machine]);
+    for (const int machine : other.machines) roster.groups[0].push_back(cluster_->names()[machine]);
     co_await cluster_->log_seats(ring, Place::other);
   }
   const request::PutRecord note{Place::other, kEndedName, seal(roster)};
@@ -361,7 +379,8 @@ Task<bool> OtherRuns::copy_pieces(Opened& other, const Placement& ring, std::set
   for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
     if (!writable.contains(m)) failed.insert(m);
   }
-  // Nobody has checked the copies that have just come in, so their pieces are read.
+  // Nobody has checked the copies that have just come in, so their pieces are read. So are those
+  // that get a new copy, which would otherwise count a damaged one.
   const Quotas quotas = quotas_of(other);
   std::vector<Need> needs;
   std::vector<Need> trusted;
@@ -369,7 +388,8 @@ Task<bool> OtherRuns::copy_pieces(Opened& other, const Placement& ring, std::set
     for (Need& need : needs_of(set, affordable(other, quotas.of(set)))) {
       const auto held = known.find({set.id, need.rank});
       const bool is_known = held != known.end() && held->second == need.holders();
-      (is_known ? trusted : needs).push_back(std::move(need));
+      const bool is_whole = ring.meets(need.quota.wanted, on_ring(ring, need.holders()), failed);
+      (is_known && is_whole ? trusted : needs).push_back(std::move(need));
     }
   }
   co_await cluster_->check(needs, Reading::cached, Place::other);
@@ -454,8 +474,11 @@ Task<> OtherRuns::tidy_rescued(std::set<SetId> spared) {
   co_await drop_rescued(cluster_->run(), is_needless);
   if (!has_others) co_return;
   const std::vector<Stores> runs = co_await list();
+  std::set<std::uint64_t> storeless;
+  for (const auto& run : rescued_) storeless.insert(run.first);
+  storeless.erase(cluster_->run());
   for (const Stores& stores : runs) {
-    if (!rescued_.contains(stores.begin()->second.address.owner.run())) continue;
+    if (storeless.erase(stores.begin()->second.address.owner.run()) == 0) continue;
     try {
       const std::optional<Opened> other = co_await open(stores);
       if (other && other->is_at_rest()) co_await drop_needless_rescued(*other);
@@ -463,6 +486,17 @@ Task<> OtherRuns::tidy_rescued(std::set<SetId> spared) {
       cluster_->world().say(
           fmt::format("the run of {} keeps spare copies: {}", folder_of(stores), error.what()));
     }
+  }
+  if (!cluster_->settings().shares_stores || !cluster_->keepers_of_failed_disks().empty())
+    co_return;
+  const IsNeedless always = [](int /*machine*/, const PieceId& /*piece*/) { return true; };
+  for (const std::uint64_t run : storeless) {
+    request::AskDeleted ask{run};
+    for (const Machine& machine : cluster_->placement().machines())
+      ask.own_members.push_back(machine.member);
+    auto round = cluster_->calls().ask_all(std::vector(1, 0), ask, cluster_->deadline_s());
+    const auto replies = co_await round;
+    if (replies.front().value) co_await drop_rescued(run, always);
   }
 }
 

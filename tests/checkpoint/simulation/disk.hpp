@@ -56,6 +56,7 @@ class Disk final : public FileSystem {
     write_and_sync(name, 0, read(file, 0, std::int64_t{1} << 30));
   }
   void remove(const Path& path) override;
+  std::int64_t room_in(const Path& /*folder*/) override { return std::int64_t{1} << 40; }
 
   void lose_power(Random& random);
   void wipe() { root_ = std::make_shared<Node>(); }

@@ -116,6 +116,7 @@ So it holds for the first two rows, and a test now keeps it. In the last, the st
 Nor can it hold on every input. Where an FFT is exact, twice its error is 0, and only the same sums in the same order give that. The manual states both.
 
 Since 0.8, `Derivatives` goes by edges at this level wherever its boxes allow, which mends the last row. On white noise it went from 2.76 to 1.40 times the uncompressed error, and on 2 x 32 planes it sends half the bytes.
+At first that included `first`, whose taps fall only as one over the distance. A model tester found 7.4 x 2^-24 by edges on 512 planes, against the star's 4.2, so it stays on the star.
 Of 60 pairs of an operator and a field that lies at a cut or is white, on blocks of 16 to 64 planes, two were still over twice, with 2.06 and 2.26. Half the level would lower that, but took a test's ratio from over 4 to 3.65.
 
 ## An ignition

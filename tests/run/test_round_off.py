@@ -30,6 +30,22 @@ AT_A_CUT = """if True:
     squares = comm.allreduce(np.sum((got - np.split(right, 2)[comm.rank]) ** 2))
     if comm.rank == 0:
         print(2**24 * np.sqrt(squares / np.sum(right**2)))"""
+# The same for a first derivative of white noise.
+FIRST = """if True:
+    import numpy as np, sbx
+    from mpi4py import MPI
+    comm, planes = MPI.COMM_WORLD, 512
+    grid, box = (2 * planes, 16, 16), ((comm.rank * planes, 0, 0), (planes, 16, 16))
+    k = 2 * np.pi * np.fft.fftfreq(grid[0])[:, None, None]
+    field = np.random.default_rng(0).normal(size=grid).astype("f4")
+    right = np.fft.ifft(1j * k * (abs(k) < np.pi) * np.fft.fft(field, axis=0), axis=0).real
+    own, got = np.split(field, 2)[comm.rank], np.zeros(box[1], "f4")
+    with sbx.Run(comm, steps=2, compress="round_off", progress=False) as run:
+        operator = run.plan_derivatives("f4", grid, (1, 1, 1), box, [sbx.Term(0, "first")])
+        run.solve(lambda n: operator.apply(own, got))
+    squares = comm.allreduce(np.sum((got - np.split(right, 2)[comm.rank]) ** 2))
+    if comm.rank == 0:
+        print(2**24 * np.sqrt(squares / np.sum(right**2)))"""
 
 
 def start(out: Path, machines: tuple[int, ...] = (1, 1), code: int = 0,
@@ -68,6 +84,10 @@ def test_the_shortest_waves_stay_within_twice_what_an_fft_has_on_noise() -> None
 
 def test_a_point_at_the_cut_of_thick_blocks_keeps_the_bound() -> None:
     assert float(mpirun([PYTHON, "-c", AT_A_CUT], (1, 1)).stdout) < 6
+
+
+def test_a_first_derivative_on_thick_blocks_keeps_the_bound() -> None:
+    assert float(mpirun([PYTHON, "-c", FIRST], (1, 1)).stdout) < 6
 
 
 @pytest.mark.parametrize("way", ["fft", "edges"])

@@ -51,7 +51,9 @@ bool has_come_again(const Situation& situation, const Sighting& now) {
   for (const Sighting& then : situation.earlier) {
     if (!is_jump(then) || !overlap(then, now)) continue;
     ++tries;
-    has_moved |= then.machine > 0 && then.machine != now.machine;
+    // Damage may have drifted to another rank, if it was found later or in another way.
+    has_moved |= then.machine > 0 && then.machine != now.machine && then.step == now.step &&
+                 then.spread == now.spread;
     has_same |= is_same(then, now, situation.fidelity);
     has_same_step |= now.step > 0 && then.step == now.step;
     are_all_alike &= is_alike(then, now, 0.5);

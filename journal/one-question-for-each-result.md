@@ -36,5 +36,6 @@ No step or save does more, apart from two `stat` calls for each archived manifes
 ## The generator
 
 `test_generated_chains.py` draws seven jobs on two machines, with moves, copies, branches, reused paths, purges, rot, tapes, outages and stops. After each 0 or 75 it exports every result from the archives alone, and three times in ten it wipes the disks. At the end it resumes each folder on wiped disks.
-0.7 failed three of its first four seeds. After the first fixes it passed 23 of 24, and the other showed a false failure of `verify`.
+0.7 failed three of its first four seeds. After the first fixes it passed 23 of 24, and the other showed a false failure of `verify`. Of 18 later ones, one showed a needless 70, for a branch whose original had taken their lost archive back.
+That one stays, as seed 35. To set such a branch aside passed the seed, but `test_a_stop_takes_an_originals_archive_only_for_a_branch_with_no_save` demands the 70, which loses nothing.
 It missed what a model tester then found, since its machines never change and no start of it is refused. Those are in [half a rescue](bugs/half-a-rescue.md) and [the refusals](bugs/refusal-leaves-claims.md).

@@ -16,8 +16,9 @@ struct ManifestHead {
   };
   struct KeptArray {
     std::string name;
-    SetId set;
-    static auto fields(auto& s) { return std::tie(s.name, s.set); }
+    std::int64_t step = 0;
+    Index3 grid{};
+    static auto fields(auto& s) { return std::tie(s.name, s.step, s.grid); }
   };
 
   /// Of a fresh start.
@@ -33,7 +34,7 @@ struct ManifestHead {
         is_inherited(manifest.state().id.incarnation.run() != id.incarnation.run()) {
     for (const SeriesIndex& index : manifest.series) series.push_back({index});
     for (const PieceSet& set : std::span(manifest.sets).subspan(1))
-      kept.push_back({set.items[0].name, set.id});
+      kept.push_back({set.items[0].name, set.id.step, set.items[0].grid});
   }
 
   [[nodiscard]] bool exists() const { return ranks > 0; }

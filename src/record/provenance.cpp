@@ -110,9 +110,10 @@ bool runs_one_of(const Builds& builds) {
          (has_edit && !builds.first_modules.empty() && !has_edit(builds.first_modules));
 }
 
-bool has_edited_import(const Provenance& then) {
-  const auto has_edit = own_modules().has_edit;
-  return has_edit && !then.late_modules.empty() && has_edit(then.late_modules);
+bool has_new_import(const Builds& builds, const Provenance& then) {
+  const auto has_edit = own_modules().has_edit_in_job;
+  return has_edit && !then.late_modules.empty() &&
+         has_edit(builds.first_modules, then.late_modules);
 }
 
 void note_late_modules(const comm::Communicator& comm, Provenance& provenance) {
@@ -142,8 +143,9 @@ std::string why_other_inputs(const Provenance& then, const Provenance& now) {
 std::string why_other_program(const comm::Communicator& comm, const Provenance& then,
                               const Provenance& now) {
   if (then.program == 0 || now.program == 0) return "";
+  const auto has_edit = own_modules().has_edit;
   if ((then.program == now.program || (then.code != 0 && then.code == now.code)) &&
-      !comm.any(comm.rank() == 0 && has_edited_import(then)))
+      !comm.any(comm.rank() == 0 && has_edit && has_edit(then.late_modules)))
     return "";
   return "the program has been edited or rebuilt since the store was written, or has no file, or "
          "has imported other Python modules of its own than it did then, or a package that it "

@@ -27,7 +27,7 @@ std::string own_first_modules();
 /// Whether it runs the program that had those builds.
 bool runs_one_of(const Builds& builds);
 /// Whether a package, or a module that was imported late, has changed since then.
-bool has_edited_import(const Provenance& then);
+bool has_new_import(const Builds& builds, const Provenance& then);
 
 /// Adds those that an interpreter has imported since its first run was made. Collective.
 void note_late_modules(const comm::Communicator& comm, Provenance& provenance);

@@ -29,14 +29,12 @@ struct ResultId {
   static auto fields(auto& s) { return std::tie(s.pass, s.steps, s.start); }
 };
 
-/// A kept array of a finished run, which the program may replace without a step.
+/// A kept array of a finished run, as it was read. See run/late_arrays.hpp.
 struct KeptValues {
   std::uint64_t store = 0;
-  std::string name{};
-  std::uint64_t set = 0;  ///< A digest of its `SetId`, which each `keep` renews.
-  /// See `sums_of_kept`. Only a process that has kept the array after the run's end knows them.
-  std::vector<double> sums{};
-  static auto fields(auto& s) { return std::tie(s.store, s.name, s.set, s.sums); }
+  std::string name{};          ///< If it is empty, an earlier release may have read any.
+  std::vector<double> sums{};  ///< Empty while the array is as that run's steps have left it.
+  static auto fields(auto& s) { return std::tie(s.store, s.name, s.sums); }
 };
 
 /// Release 0.6 knew most runs of a long list only by an `old_pass_id`. That is then in `store`, and
@@ -49,6 +47,7 @@ struct UpstreamRun {
   /// It ended on another thread after the restore, or the user has let a start leave it out.
   bool may_be_absent = false;
   /// One number of its problem's `Outline`, or 0. It only tells a restart that two problems differ.
+  /// The runs that save nothing have the steps of those with a folder here.
   double trait = 0;
   static auto fields(auto& s) {
     return std::tie(s.store, s.folder, s.result, s.is_read, s.may_be_absent, s.trait);

@@ -7,12 +7,9 @@
 #include "base/checksum.hpp"
 #include "checkpoint/host/environment.hpp"
 #include "checkpoint/kept.hpp"
-#include "checkpoint/test_steps.hpp"
 #include "record/nodes.hpp"
 #include "run/exit_complaints.hpp"
 #include "run/impl.hpp"
-#include "run/kept_sums.hpp"
-#include "store/format/serial.hpp"
 
 namespace sbx {
 namespace {
@@ -29,20 +26,33 @@ double trait_of(const run::Sketch& sketch) {
   return trait;
 }
 
-/// With no outline, the initial state, the fingerprint and the inputs that all ranks share stand
-/// in.
+/// A digest of a column that holds on any boxes, or 0. A short list may hold a box's size, so it
+/// counts only where nothing else tells two problems apart.
+std::uint64_t digest_of(const run::InputColumn& column, bool takes_lists) {
+  constexpr std::int64_t kMostListBytes = 128;
+  const auto form = [&](run::InputForm::Order order) {
+    const auto found = std::ranges::find(column.forms, order, &run::InputForm::order);
+    return found != column.forms.end() ? &*found : nullptr;
+  };
+  if (const auto* by_node = form(run::InputForm::kByNode))
+    return by_node->sums.empty() ? 0 : by_node->digest;
+  const auto* list = form(run::InputForm::kCopies);
+  if (list == nullptr) return 0;
+  const bool is_on_one_rank = list->bytes == column.forms.front().bytes;
+  return is_on_one_rank || (takes_lists && list->bytes <= kMostListBytes) ? list->digest : 0;
+}
+
+/// An outline would hide one cell of the model, which the inputs show. With none, the initial state
+/// and the fingerprint stand in.
 double trait_of(const run::CheckRecord& record, const std::string& fingerprint) {
-  if (record.identity.outline) return trait_of(record.identity.outline->sketch);
-  std::uint64_t digest = base::checksum(std::as_bytes(std::span(fingerprint)));
+  const auto& outline = record.identity.outline;
+  std::uint64_t digest = outline ? 0 : base::checksum(std::as_bytes(std::span(fingerprint)));
   const auto& declared = record.program.inputs;
   for (const auto& input : declared ? declared->inputs : std::span<const run::InputSummary>()) {
-    for (const run::InputColumn& column : input.columns) {
-      for (const run::InputForm& form : column.forms) {
-        if (form.order == run::InputForm::kCopies) digest = run::scramble(digest + form.digest);
-      }
-    }
+    for (const run::InputColumn& column : input.columns)
+      digest = run::scramble(digest + digest_of(column, !outline));
   }
-  return trait_of(record.identity.initial.value_or(run::Sketch())) +
+  return trait_of(outline ? outline->sketch : record.identity.initial.value_or(run::Sketch())) +
          static_cast<double>(digest >> 44);
 }
 
@@ -66,7 +76,7 @@ bool Run::Impl::note_stored_values(std::optional<std::int64_t> step,
 }
 
 void Run::Impl::note_final_state() {
-  if (!stores_ || checkpointer_.kept()->arrays().empty()) return;
+  if (!stores_ || checkpointer_.kept()->array_steps().empty()) return;
   for (const auto memory : state_.memories()) final_checksums_.insert(base::checksum(memory));
 }
 
@@ -90,13 +100,13 @@ bool Run::Impl::has_results_of_body(const run::CheckRecord& stored) {
   if (!has_unseen_code()) return false;
   const checkpoint::Kept& kept = *checkpointer_.kept();
   const auto is_from_the_middle = [this](const auto& array) {
-    return array.second.step > accounts_.totals().steps_given_up &&
-           (array.second.step < step_ || (!resumed_.was_finished && has_steps_left()));
+    return array.second > accounts_.totals().steps_given_up &&
+           (array.second < step_ || (!resumed_.was_finished && has_steps_left()));
   };
-  const bool has_stored = kept.has_results() || !kept.arrays().empty();
+  const bool has_stored = kept.has_results() || !kept.array_steps().empty();
   const auto& end = stored.program.early_end;
   return !bytes_.empty() || (has_stored && accounts_.totals().leeway.has_derived_results) ||
-         std::ranges::any_of(kept.arrays(), is_from_the_middle) ||
+         std::ranges::any_of(kept.array_steps(), is_from_the_middle) ||
          (end && end->is_for_good && steps_done() < end->last_step);
 }
 
@@ -106,12 +116,6 @@ run::UpstreamRun Run::Impl::as_upstream() {
           .folder = run::digest_of_folder(upstream_.folder()),
           .result = {pass(), steps_done(), accounts_.totals().leeway.stepped_in},
           .trait = trait_of(checks_.record(), checkpoint::fingerprint_of(options_.checkpoint))};
-}
-
-std::optional<run::KeptValues> Run::Impl::kept_values(const std::string& name) {
-  const auto& arrays = checkpointer_.kept()->arrays();
-  if (!arrays.contains(name)) return {};
-  return run::KeptValues{open_.run(), name, base::checksum(checkpoint::to_bytes(arrays.at(name)))};
 }
 
 run::EndedRun Run::Impl::as_ended() {
@@ -124,36 +128,29 @@ run::EndedRun Run::Impl::as_ended() {
   own.old_pass_id = upstream_.old_pass_id();
   if (own.old_pass_id == 0)
     own.old_pass_id = run::scramble(pass.run) + static_cast<std::uint64_t>(pass.steps_given_up);
-  if (own.run.store == 0) return own;
-  for (const auto& [name, set] : checkpointer_.kept()->arrays()) {
-    if (set.step == step_)
-      own.arrays.push_back(run::Upstream::with_sums(kept_values(name).value()));
-  }
+  if (own.run.store != 0) own.arrays = late_arrays_.value().all();
   return own;
 }
 
 void Run::Impl::note_read(const std::string& name) {
   const bool is_clients = checkpoint::is_clients(name);
-  if (ended_ || (is_clients && steps_done() == last_step_)) {
-    auto array = kept_values(name);
-    if (array) array = run::Upstream::with_sums(*array);
-    upstream_.note_read(as_upstream(), array);
-  }
+  if (ended_ || (is_clients && steps_done() == last_step_))
+    upstream_.note_read(as_upstream(),
+                        checkpointer_.kept()->array_steps().contains(name) ? name : "");
   if (ended_ && is_clients) checkpointer_.stop_if_signalled();
 }
 
-template <class T>
-void Run::Impl::note_kept(const Field<T>& field) {
-  if (!ended_ || checkpoint::TestSteps::under_way() != nullptr) return;
-  auto array = kept_values(field.name);
-  if (!array || as_upstream().store == 0) return;
-  array->sums = run::sums_of_kept(comm_, field);
-  upstream_.note_kept(*array);
-  upstream_.note_end(as_ended());
+// A finished run calls `before_steps` in each start too.
+void Run::Impl::note_keep(const checkpoint::Items::Any& field) {
+  const bool is_late = ended_ || (step_ > 0 && step_ == first_step_ && !has_steps_left());
+  const auto array = late_arrays_.value().note(field, is_late);
+  if (!ended_ || !array || as_upstream().store == 0) return;
+  run::EndedRun own = as_ended();
+  if (std::ranges::count(own.arrays, array->name, &run::LateArray::name) == 0)
+    own.arrays.push_back(*array);
+  upstream_.note_kept(own.run.store, array->name);
+  upstream_.note_end(own);
 }
-
-template void Run::Impl::note_kept(const Field<float>&);
-template void Run::Impl::note_kept(const Field<double>&);
 
 void Run::Impl::note_end_for_later_runs() {
   run::complain_at_exit(finite_.run_name(), Exit::bad_input, "");
@@ -164,7 +161,8 @@ void Run::Impl::note_end_for_later_runs() {
     noise = {options_.tolerance,
              run::scramble(state_.digest() + static_cast<unsigned>(comm_.rank()))};
   const run::Pass& pass = own.run.result.pass;
-  upstream_.note_unsaved_end(pass.run + static_cast<std::uint64_t>(pass.steps_given_up), noise);
+  upstream_.note_unsaved_end(pass.run + static_cast<std::uint64_t>(pass.steps_given_up),
+                             steps_done(), noise);
 }
 
 }  // namespace sbx

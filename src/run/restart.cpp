@@ -156,7 +156,8 @@ std::string Run::Impl::decide_restart(const checkpoint::Restored& restored,
       .has_new_series = kept.has_new_series(),
       .has_independent_teams = checkpoint::teams::word() == Teams::independent,
       .is_in_team = !comm_.is_whole_job(),
-      .is_restart = credentials.same_job};
+      .is_restart = credentials.same_job,
+      .has_job_moved_on = credentials.has_job_moved_on};
   hear_words(comm_, is_independent_, now);
   const bool has_new_word = now.is_independent && !is_independent_;
   is_independent_ = now.is_independent;
@@ -219,7 +220,8 @@ std::string Run::Impl::decide_restart(const checkpoint::Restored& restored,
   const bool waives = reason == Reason::upstream_waived ||
                       (has_new_word && (change.has_other_result || change.has_added_run ||
                                         change.has_left_out_run));
-  if (upstream_.adopt(waives) || waives) checkpointer_.note_change();
+  if (waives) checkpointer_.note_change();
+  upstream_.adopt(waives);
   return "";
 }
 

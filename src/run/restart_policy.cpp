@@ -27,8 +27,9 @@ Reason upstream_change(const Stored& stored, const Requested& now, const Upstrea
                                  : now.has_independent_teams && change.has_other_ranks;
   const bool counts_shots = counts_all && !is_dealt_anew;
   // The program itself extends its runs, one window after another.
-  const bool is_window = (change.is_reopened || (now.is_restart && stored.has_ended)) &&
-                         now.has_steps_left && change.has_only_grown;
+  const bool is_window =
+      (change.is_reopened || (now.is_restart && stored.has_ended && !now.has_job_moved_on)) &&
+      now.has_steps_left && change.has_only_grown;
   if ((counts_shots && change.has_left_out_run) ||
       (stored.has_results_of_body && change.has_left_out_read))
     return Reason::upstream_left_out;

@@ -51,8 +51,9 @@ struct Requested {
   bool has_new_series = false;
   bool is_independent = false;
   bool has_independent_teams = false;
-  bool is_in_team = false;  ///< The run has only some of the job's ranks.
-  bool is_restart = false;  ///< An earlier start of the launcher's job saved the steps.
+  bool is_in_team = false;        ///< The run has only some of the job's ranks.
+  bool is_restart = false;        ///< An earlier start of the launcher's job saved the steps.
+  bool has_job_moved_on = false;  ///< See `Credentials`.
   UpstreamWord word = UpstreamWord::none;
 };
 

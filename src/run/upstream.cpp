@@ -11,7 +11,6 @@
 #include "base/process_wide.hpp"
 #include "record/nodes.hpp"
 #include "record/record.hpp"
-#include "run/kept_sums.hpp"
 #include "store/format/serial.hpp"
 
 namespace sbx::run {
@@ -30,7 +29,6 @@ struct Runs {
   std::vector<EndedRun> ended;  ///< In the order of their first ends.
   UnsavedNoise noise;
   std::set<std::uint64_t> unsaved_origins;
-  std::map<std::pair<std::uint64_t, std::string>, KeptValues> kept;  ///< After their runs' ends.
   /// No other process has it, so the runs that save nothing are new to every later start.
   UpstreamRun unsaved{.result = {.pass = {scramble(std::random_device()())}, .steps = 0}};
 };
@@ -51,9 +49,9 @@ bool has_same_problem(const UpstreamRun& old, const UpstreamRun& now) {
          (old.store == now.store || std::abs(old.trait - now.trait) <= kLastDigits);
 }
 
-const KeptValues* array_named(const std::string& name, const EndedRun& now) {
-  const auto found = std::ranges::find(now.arrays, name, &KeptValues::name);
-  return found != now.arrays.end() ? &*found : nullptr;
+std::vector<double> sums_of(const std::string& array, const EndedRun& now) {
+  const auto found = std::ranges::find(now.arrays, array, &LateArray::name);
+  return found != now.arrays.end() ? found->sums : std::vector<double>();
 }
 
 /// This start's runs, by all that can tie a listed one to them.
@@ -122,6 +120,11 @@ void Upstream::begin(std::uint64_t store, UpstreamRecord stored) {
   listed_ = std::move(stored);
   gather(false);
   name_runs_of_0_6();
+  if (listed_.arrays) return;
+  auto& arrays = listed_.arrays.emplace();
+  for (const UpstreamRun& old : listed_.runs) {
+    if (old.is_read) arrays.push_back({.store = old.store});
+  }
 }
 
 void Upstream::name_runs_of_0_6() {
@@ -174,10 +177,16 @@ bool Upstream::gather(bool are_late) {
 }
 
 bool Upstream::has_replaced_array(const UpstreamRun& old, const EndedRun& now) const {
-  if (!old.is_read || !listed_.arrays) return false;
-  return std::ranges::any_of(*listed_.arrays, [&](const KeptValues& then) {
-    const KeptValues* array = then.store == old.store ? array_named(then.name, now) : nullptr;
-    return array != nullptr && array->set != then.set && !are_same_values(then.sums, array->sums);
+  if (!old.is_read) return false;
+  std::map<std::string, const std::vector<double>*> read;
+  for (const KeptValues& then : listed_.arrays.value()) {
+    if (then.store == old.store) read[then.name] = &then.sums;
+  }
+  return std::ranges::any_of(now.arrays, [&](const LateArray& array) {
+    const auto then = read.find(read.contains(array.name) ? array.name : "");
+    if (then == read.end()) return false;
+    const auto& sums = then->second->empty() ? array.first_sums : *then->second;
+    return !sums.empty() && !are_same_values(sums, array.sums);
   });
 }
 
@@ -187,21 +196,25 @@ UpstreamChange Upstream::compare(const std::vector<UpstreamRun>& listed,
                         .has_other_ranks = listed_.job_ranks != comm::job_size()};
   const Index index(present);
   std::set<const EndedRun*> known;
-  std::map<std::uint64_t, std::set<std::string>> arrays;
-  for (const KeptValues& one : listed_.arrays.value_or(std::vector<KeptValues>()))
-    arrays[one.store].insert(one.name);
-  // What was read of the runs that are there, and of the others.
-  std::set<std::set<std::string>> reads;
-  std::set<std::set<std::string>> lost_reads;
+  // How the runs were read, of those that are there and of the others. An old record does not say.
+  enum Way : std::uint8_t { kFrames = 1, kArrays = 2 };
+  std::map<std::uint64_t, int> ways;
+  for (const KeptValues& one : listed_.arrays.value())
+    ways[one.store] |= one.name.empty() ? kFrames | kArrays : kArrays;
+  const auto way_of = [&](const UpstreamRun& old) {
+    return !old.is_read ? 0 : ways.contains(old.store) ? ways[old.store] : int{kFrames};
+  };
+  int reads = 0;
+  int lost_reads = 0;
   for (const UpstreamRun& old : listed) {
     const EndedRun* now = index.successor_of(old);
     known.insert(now);
     if (now == nullptr) {
       change.has_left_out_run |= !old.may_be_absent;
-      if (!old.may_be_absent && old.is_read) lost_reads.insert(arrays[old.store]);
+      if (!old.may_be_absent) lost_reads |= way_of(old);
       continue;
     }
-    if (old.is_read) reads.insert(arrays[old.store]);
+    reads |= way_of(old);
     if (!has_same_result(old, *now)) {
       if (old.store != 0 || !is_reopened_) note_other_result(old, *now, change);
     } else if (has_replaced_array(old, *now)) {
@@ -211,16 +224,14 @@ UpstreamChange Upstream::compare(const std::vector<UpstreamRun>& listed,
     }
   }
   // A program may skip a finished forward run, and open the model's. But it opens all like shots.
-  change.has_left_out_read =
-      listed_.arrays &&
-      std::ranges::any_of(lost_reads, [&](const auto& names) { return reads.contains(names); });
+  change.has_left_out_read = (reads & lost_reads) != 0;
   for (const EndedRun& now : present) {
     if (known.contains(&now) || now.format <= listed_.unlisted_format) continue;
     if (change.run.empty()) change.run = name_of(now);
     change.has_added_run = true;
     if (now.run.store == 0) continue;
     change.has_retaken_run |= listed_.unlisted_format > 0 && now.run.result.pass.steps_given_up > 0;
-    change.has_other_read |= !lost_reads.empty();
+    change.has_other_read |= lost_reads != 0;
   }
   return change;
 }
@@ -249,7 +260,30 @@ UpstreamChange Upstream::find_edits() const {
     const bool is_reordered = is_on_worker_ && now.is_resumed && added.contains(&now);
     if (now.saves && !repeated.contains(&now) && !is_reordered) present.push_back(now);
   }
-  return compare(listed, present);
+  UpstreamChange change = compare(listed, present);
+  // A survey that skips its finished shots opens none, but for what this one reads.
+  change.has_left_out_run &= std::ranges::any_of(listed_.runs, [&](const UpstreamRun& old) {
+    return !old.is_read && old.store != 0 && index.successor_of(old) != nullptr;
+  });
+  if (!change.has_other_ranks && !is_on_worker_) compare_unsaved_steps(change);
+  return change;
+}
+
+// Shots whose checkpoints are off are known only by the sum of their steps.
+void Upstream::compare_unsaved_steps(UpstreamChange& change) const {
+  const auto steps_of = [](const UpstreamRun& run) {
+    return run.store == 0 ? run.trait : static_cast<double>(run.result.steps.value_or(0));
+  };
+  const Index index(present_);
+  double before = 0;
+  double now = 0;
+  for (const UpstreamRun& old : listed_.runs) {
+    const EndedRun* successor = index.successor_of(old);
+    if (old.store == 0 || (successor != nullptr && !successor->saves)) before += steps_of(old);
+  }
+  for (const EndedRun& one : present_) now += one.saves ? 0 : steps_of(one.run);
+  change.has_left_out_run |= now > 0 && now < before;
+  change.has_added_run |= before > 0 && now > before;
 }
 
 bool Upstream::has_unsaved_run() const {
@@ -268,29 +302,24 @@ double Upstream::take_unsaved_noise() {
   return is_same ? 0 : comm_->all_reduce(noise.tolerance, MPI_MAX);
 }
 
-// An earlier release has not said which arrays it read, so all that can be compared count.
-bool Upstream::adopt_arrays() {
+void Upstream::adopt_arrays() {
   const Index index(present_);
-  const bool is_old = !listed_.arrays;
-  auto& arrays = is_old ? listed_.arrays.emplace() : *listed_.arrays;
-  for (const UpstreamRun& old : listed_.runs) {
-    const EndedRun* now = old.is_read ? index.successor_of(old) : nullptr;
-    if (now == nullptr) continue;
-    for (KeptValues& then : arrays) {
-      if (then.store != old.store) continue;
-      const KeptValues* array = array_named(then.name, *now);
-      if (array != nullptr && array->set != then.set) then = *array;
-      then.store = now->run.store;
-    }
-    for (const KeptValues& array : now->arrays) {
-      if (is_old && !array.sums.empty()) arrays.push_back(array);
-    }
+  std::map<std::uint64_t, const EndedRun*> successors;
+  for (const UpstreamRun& old : listed_.runs) successors[old.store] = index.successor_of(old);
+  std::map<ArrayKey, std::vector<double>> arrays;
+  for (const auto& [store, name, sums] : listed_.arrays.value()) {
+    const EndedRun* now = successors[store];
+    arrays[{now != nullptr ? now->run.store : store, name}] =
+        now != nullptr ? sums_of(name, *now) : sums;
+    if (now == nullptr || !name.empty()) continue;
+    for (const LateArray& array : now->arrays) arrays[{now->run.store, array.name}] = array.sums;
   }
-  return is_old && !arrays.empty();
+  auto& listed = listed_.arrays.emplace();
+  for (auto& [key, sums] : arrays) listed.push_back({key.first, key.second, std::move(sums)});
 }
 
-bool Upstream::adopt(bool waives) {
-  const bool has_gained_arrays = adopt_arrays();
+void Upstream::adopt(bool waives) {
+  adopt_arrays();
   const Index index(present_);
   std::vector<UpstreamRun> runs;
   std::set<const EndedRun*> read;
@@ -303,11 +332,10 @@ bool Upstream::adopt(bool waives) {
   for (const EndedRun& now : present_) runs.emplace_back(now.run).is_read = read.contains(&now);
   listed_.runs = std::move(runs);
   listed_.job_ranks = comm::job_size();
-  return has_gained_arrays;
 }
 
 void Upstream::start_over() {
-  listed_ = {.unsaved_noise = listed_.unsaved_noise};
+  listed_ = {.unsaved_noise = listed_.unsaved_noise, .arrays = std::vector<KeptValues>()};
   adopt(false);
 }
 
@@ -320,12 +348,16 @@ UpstreamRecord Upstream::record(bool is_independent) const {
     (listed != runs.end() ? *listed : runs.emplace_back(one)).is_read = true;
   }
   if (record.arrays) {
-    auto arrays = read_arrays_;
-    for (const KeptValues& one : *record.arrays) arrays[{one.store, one.name}] = one;
-    record.arrays->clear();
-    for (const auto& [key, array] : arrays) {
-      if (!own_arrays_.contains(key)) record.arrays->push_back(array);
+    std::set<ArrayKey> unlisted = read_arrays_;
+    for (const KeptValues& one : *record.arrays) unlisted.erase({one.store, one.name});
+    const auto& ended = lock->ended;
+    for (const auto& [store, name] : unlisted) {
+      const auto run = std::ranges::find(ended, store, [](auto& one) { return one.run.store; });
+      if (run != ended.end()) record.arrays->push_back({store, name, sums_of(name, *run)});
     }
+    std::erase_if(*record.arrays, [&](const KeptValues& one) {
+      return own_arrays_.contains({one.store, one.name});
+    });
   }
   if (is_independent && runs.size() > kListedIfIndependent &&
       std::ranges::none_of(runs, &UpstreamRun::is_read))
@@ -340,33 +372,23 @@ bool Upstream::may_read(const Upstream& other) const {
   return likeness != MPI_UNEQUAL && (folder_.empty() || other.folder_ != folder_);
 }
 
-void Upstream::note_read(const UpstreamRun& own, const std::optional<KeptValues>& array) const {
+void Upstream::note_read(const UpstreamRun& own, const std::string& array) const {
   const Process process;
   const UpstreamRun& run = own.store != 0 ? own : process->unsaved;
-  const bool has_array = array && own.store != 0;
+  const bool has_array = !array.empty() && own.store != 0;
   for (Upstream* reader : process->unfinished) {
     const bool is_new = std::ranges::count(reader->read_, run.store, &UpstreamRun::store) == 0;
     if (!(is_new || has_array) || !reader->may_read(*this)) continue;
     if (is_new) reader->read_.push_back(run);
-    if (has_array) reader->read_arrays_[{own.store, array->name}] = *array;
+    if (has_array) reader->read_arrays_.emplace(own.store, array);
   }
 }
 
-void Upstream::note_kept(const KeptValues& array) const {
+void Upstream::note_kept(std::uint64_t store, const std::string& array) const {
   const Process process;
-  const ArrayKey key{array.store, array.name};
-  process->kept[key] = array;
   for (Upstream* reader : process->unfinished) {
-    if (!reader->may_read(*this)) continue;
-    if (reader->store_ != 0) reader->own_arrays_.insert(key);
-    if (reader->read_arrays_.contains(key)) reader->read_arrays_[key] = array;
+    if (reader->store_ != 0 && reader->may_read(*this)) reader->own_arrays_.emplace(store, array);
   }
-}
-
-KeptValues Upstream::with_sums(KeptValues array) {
-  const Process process;
-  const auto kept = process->kept.find({array.store, array.name});
-  return kept != process->kept.end() && kept->second.set == array.set ? kept->second : array;
 }
 
 void Upstream::note_end(const EndedRun& own) {
@@ -378,12 +400,14 @@ void Upstream::note_end(const EndedRun& own) {
   (place != ended.end() ? *place : ended.emplace_back()) = own;
 }
 
-void Upstream::note_unsaved_end(std::uint64_t origin, const UnsavedNoise& noise) {
+void Upstream::note_unsaved_end(std::uint64_t origin, std::int64_t steps,
+                                const UnsavedNoise& noise) {
   if (std::exchange(has_ended_, true)) return;
   EndedRun all{.format = kRecordFormat};
   {
     const Process process;
     ++process->unsaved.result.steps.value();
+    if (!folder_.empty()) process->unsaved.trait += static_cast<double>(steps);
     all.run = process->unsaved;
     process->noise = {std::max(process->noise.tolerance, noise.tolerance),
                       process->noise.digest + noise.digest};

@@ -16,6 +16,7 @@
 
 #include "comm/communicator.hpp"
 #include "record/upstream.hpp"
+#include "run/late_arrays.hpp"
 #include "run/restart_policy.hpp"
 
 namespace sbx::run {
@@ -28,7 +29,7 @@ struct EndedRun {
   bool saves = false;             ///< Before its end. If not, only some starts find it in a store.
   bool is_resumed = false;        ///< An earlier start had saved it.
   std::uint64_t old_pass_id = 0;  ///< See `UpstreamRecord`.
-  std::vector<KeptValues> arrays{};  ///< Those of its last step.
+  std::vector<LateArray> arrays{};
   static auto fields(auto& s) {
     return std::tie(s.run, s.folder, s.format, s.saves, s.is_resumed, s.old_pass_id, s.arrays);
   }
@@ -69,24 +70,22 @@ class Upstream {
   double take_unsaved_noise();
 
   /// The steps go with this start's runs from here on, and with those that it has left out, unless
-  /// the user `waives` these. Returns whether an earlier release's record has gained kept arrays.
-  bool adopt(bool waives);
+  /// the user `waives` these.
+  void adopt(bool waives);
   /// A pass begins.
   void start_over();
   /// For a save. A run that `is_independent` and has read nothing lists only the latest.
   [[nodiscard]] UpstreamRecord record(bool is_independent) const;
 
-  /// This run's results are being read: that `array`, or else frames. Every unfinished run on its
-  /// ranks and thread may use them.
-  void note_read(const UpstreamRun& own, const std::optional<KeptValues>& array) const;
-  /// This run has kept that array after its end.
-  void note_kept(const KeptValues& array) const;
-  /// The same array with its sums, if this process has kept it.
-  [[nodiscard]] static KeptValues with_sums(KeptValues array);
+  /// This run's results are being read: the kept `array` of that name, or frames if it is empty.
+  /// Every unfinished run on its ranks and thread may use them.
+  void note_read(const UpstreamRun& own, const std::string& array) const;
+  /// This run, in that `store`, has kept that array after its end.
+  void note_kept(std::uint64_t store, const std::string& array) const;
   /// This run has ended, and is upstream of all that follow.
   void note_end(const EndedRun& own);
   /// The same for one that saves nothing. `origin` is its `Handed::origin`.
-  void note_unsaved_end(std::uint64_t origin, const UnsavedNoise& noise);
+  void note_unsaved_end(std::uint64_t origin, std::int64_t steps, const UnsavedNoise& noise);
 
  private:
   using ArrayKey = std::pair<std::uint64_t, std::string>;  ///< A store and a name.
@@ -96,7 +95,8 @@ class Upstream {
   [[nodiscard]] UpstreamChange compare(const std::vector<UpstreamRun>& listed,
                                        const std::vector<EndedRun>& present) const;
   [[nodiscard]] bool has_replaced_array(const UpstreamRun& old, const EndedRun& now) const;
-  bool adopt_arrays();
+  void compare_unsaved_steps(UpstreamChange& change) const;
+  void adopt_arrays();
   [[nodiscard]] bool may_read(const Upstream& other) const;
 
   const comm::Communicator* comm_;
@@ -105,7 +105,7 @@ class Upstream {
   UpstreamRecord listed_;
   std::vector<EndedRun> present_;
   std::vector<UpstreamRun> read_;  ///< In this start, as are the next two.
-  std::map<ArrayKey, KeptValues> read_arrays_;
+  std::set<ArrayKey> read_arrays_;
   std::set<ArrayKey> own_arrays_;  ///< Its own loop has kept these in a finished run.
   std::atomic<std::thread::id> thread_ = std::this_thread::get_id();
   bool is_reopened_ = false;   ///< It has ended before in this process.

@@ -28,14 +28,16 @@ std::vector<double> weights_of_sources(std::size_t count) {
   return weights;
 }
 
-// Each group takes a test step. While there are few onsets, each has its own.
+// Each group takes a test step. While the onsets are few, each has its own. A long list of sources
+// may need tiles for each group, and so gets fewer.
 Firings group_by_onset(std::span<const std::int64_t> onsets) {
-  constexpr std::size_t kFewOnsets = 32;
+  constexpr std::size_t kLongList = 1024;
+  const std::size_t few = onsets.size() > kLongList ? 32 : 192;
   constexpr std::size_t kGroups = 16;
   std::map<std::int64_t, std::uint8_t> groups;
   for (const std::int64_t onset : onsets) groups[onset] = 0;
   groups.erase(kNever);
-  const std::size_t each = groups.size() <= kFewOnsets ? 1 : (groups.size() - 1) / kGroups + 1;
+  const std::size_t each = groups.size() <= few ? 1 : (groups.size() - 1) / kGroups + 1;
   Firings firings;
   for (std::size_t i = 0; auto& [onset, group] : groups) {
     if (i++ % each == 0) firings.first_onsets.push_back(onset);

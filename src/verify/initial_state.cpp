@@ -42,6 +42,36 @@ Marks mark_state(const comm::Communicator& comm, State& state) {
   return marks;
 }
 
+// A background has no scale in the marks, but may have the round-off of `float`. That moves each
+// tile's sum by the sum of its weights, so the part of the change that does so is taken out.
+void allow_for_backgrounds(const comm::Communicator& comm, State& state, Marks& then, Marks& now) {
+  constexpr double kMostShare = 1e-6;
+  constexpr std::size_t kEach = 3;
+  const Tiling tiling(comm, state);
+  const auto tiles = tiling.sum<2>([](std::size_t /*array*/) { return true; },
+                                   [](double value, double weight) {
+                                     return std::array{weight, value};
+                                   });
+  const auto array_at = [&](std::size_t i) {
+    return tiling.array_of(tiling.portion().first + static_cast<std::int64_t>(i));
+  };
+  std::vector<double> fits(kEach * state.size());
+  for (std::size_t i = 0; i < tiles.size(); ++i) {
+    const auto [weights, values] = tiles[i];
+    double* fit = &fits[kEach * array_at(i)];
+    fit[0] += weights * (now.value(i) - then.value(i));
+    fit[1] += weights * weights;
+    fit[2] += values;
+  }
+  comm.start_all_reduce(std::span(fits), MPI_SUM).wait();
+  for (std::size_t i = 0; i < tiles.size(); ++i) {
+    const double* fit = &fits[kEach * array_at(i)];
+    const double mean = fit[2] / static_cast<double>(volume(state[array_at(i)].grid));
+    if (std::abs(fit[0]) <= kMostShare * std::abs(mean) * fit[1] && fit[1] > 0)
+      now.value(i) -= fit[0] / fit[1] * tiles[i][0];
+  }
+}
+
 }  // namespace
 
 // All states at rest have one digest, on any boxes.
@@ -55,7 +85,7 @@ void Checks::note_initial_state() {
   start_digest_ = subject_.comm->all_reduce(own, MPI_SUM);
 }
 
-Marks Checks::mark_initial_state(bool is_in_arrays) {
+Marks Checks::mark_initial_state(bool is_in_arrays, Marks* stored) {
   State& state = *subject_.state;
   // The tiles' owners are peers that a rank has no other reason to connect to.
   if (start_digest_ == 0) return blank_marks({*subject_.comm, state});
@@ -63,6 +93,8 @@ Marks Checks::mark_initial_state(bool is_in_arrays) {
   const StateCopy real(state, *subject_.checkpointer);
   initial_.value().put_back();
   Marks marks = mark_state(*subject_.comm, state);
+  if (stored != nullptr && stored->departure(*subject_.comm, marks, harmless_once(tolerance_)))
+    allow_for_backgrounds(*subject_.comm, state, *stored, marks);
   real.put_back();
   return marks;
 }
@@ -75,7 +107,7 @@ std::string Checks::compare_initial_tiles(const Identity& stored) {
   Marks then = blank_marks(tiling);
   then.recall(*subject_.checkpointer);
   const auto tile =
-      then.departure(*subject_.comm, mark_initial_state(false), harmless_once(tolerance_));
+      then.departure(*subject_.comm, mark_initial_state(false, &then), harmless_once(tolerance_));
   return tile ? fmt::format("its run began from another state (in {})",
                             (*subject_.state)[tiling.array_of(*tile)].item)
               : "";

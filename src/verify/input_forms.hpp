@@ -28,6 +28,36 @@ inline double without_marker(double value) {
   return std::isnan(value) ? 1e3 : std::asinh(std::clamp(value, -DBL_MAX, DBL_MAX));
 }
 
+/// The sizes of some values. A huge top far over all others is a fill value, which would drown
+/// them.
+struct Magnitudes {
+  static constexpr double kLeastFill = 1e15;
+
+  double top = 0;
+  double largest = 0;  ///< Without such a value.
+
+  /// `for_each(work)` gives this rank's values. Collective.
+  template <class ForEach>
+  Magnitudes(const comm::Communicator& comm, const ForEach& for_each) {
+    constexpr double kFillOverData = 0x1.3p10;
+    const auto largest_under = [&](double limit) {
+      double most = 0;
+      for_each([&](double value) {
+        const double size = std::fmin(std::abs(value), DBL_MAX);
+        if (size < limit) most = std::max(most, size);
+      });
+      return comm.all_reduce(most, MPI_MAX);
+    };
+    top = largest_under(HUGE_VAL);
+    const double next = largest_under((1 - 0x1p-16) * top);
+    largest = next > 0 && top > kLeastFill && top > kFillOverData * next ? next : top;
+  }
+  /// A fill value counts as the largest other one.
+  [[nodiscard]] double clamp(double value) const {
+    return without_marker(std::fmax(std::fmin(value, largest), -largest));
+  }
+};
+
 /// What a value adds to the sums: itself and its fourth root, with a weight, and their squares.
 enum InputTerm : std::uint8_t { kOfValues, kOfSquares, kOfRoots, kOfRootSquares, kTerms };
 using InputTerms = std::array<double, kTerms>;

@@ -29,7 +29,11 @@ Field<double> row_of(const TiledInput& input, std::size_t value_bytes, const Por
 bool needs_tiles(const InputColumn& column, const InputForm& form) {
   constexpr std::int64_t kFewestTiles = 64;
   const auto value_bytes = Numbers{column.numbers} == Numbers::float64 ? 8 : 4;
-  return !form.sums.empty() && form.bytes > value_bytes * kValues * kFewestTiles;
+  const bool is_drowned =
+      Numbers{column.numbers} != Numbers::unknown &&
+      std::ranges::any_of(form.norms, [](double norm) { return norm > Magnitudes::kLeastFill; });
+  return !form.sums.empty() &&
+         form.bytes > value_bytes * (is_drowned ? kFewestTiles : kValues * kFewestTiles);
 }
 
 InputTiles::InputTiles(const comm::Communicator& comm, const InputPart& values,
@@ -38,13 +42,19 @@ InputTiles::InputTiles(const comm::Communicator& comm, const InputPart& values,
   for_each_real_type(values.numbers, [&]<class T>(T /*type*/, double share) {
     constexpr std::int64_t kBytes = kValues * sizeof(T);
     const Portion portion(comm, (order.form.bytes + kBytes - 1) / kBytes);
+    const Magnitudes sizes(comm, [&](const auto& work) {
+      order.walk([&](auto offset, auto /*place*/, auto length) {
+        for_each_value<T>(values.bytes.subspan(offset, length), work);
+      });
+    });
     std::vector<Contribution<kTerms>> all;
     const Take take = [&](std::int64_t offset, std::int64_t place, std::int64_t length) {
       place /= sizeof(T);
       for_each_value<T>(values.bytes.subspan(offset, length), [&](double value) {
         if (all.empty() || all.back().thing != place / kValues) all.push_back({place / kValues});
         auto& sums = all.back().sums;
-        std::ranges::transform(sums, terms_of(value, place++), sums.begin(), std::plus{});
+        std::ranges::transform(sums, terms_of(sizes.clamp(value), place++), sums.begin(),
+                               std::plus{});
         digest_ += scramble(std::bit_cast<std::uint64_t>(value));
       });
     };
@@ -69,41 +79,44 @@ void InputTiles::keep(checkpoint::Checkpointer& checkpointer, const TiledInput& 
 }
 
 // Bytes of unknown type have changed only as much as both readings say.
-InputChange::Kind InputTiles::change_since(checkpoint::Checkpointer& checkpointer,
-                                           const TiledInput& stored) const {
-  InputChange::Kind least = InputChange::kCertain;
+auto InputTiles::change_since(checkpoint::Checkpointer& checkpointer,
+                              const TiledInput& stored) const -> Change {
+  Change least{InputChange::kCertain};
   for (const Reading& reading : readings_) {
     std::vector<double> then(2 * reading.tiles.size());
     checkpointer.recall(row_of(stored, reading.value_bytes, reading.portion, then));
-    InputChange::Kind kind = change_of(reading, then);
+    auto [kind, is_local] = change_of(reading, then);
     // The low half of what is read as a double may be a number of its own.
     if (&reading != &readings_.front() && kind == InputChange::kPossible)
       kind = InputChange::kLikely;
-    least = std::min(least, kind);
+    least = {std::min(least.kind, kind), least.is_local || is_local};
   }
   return least;
 }
 
 // The slacks are those of a form. But a quiet tile may have the round-off of the rest, as after a
 // transform, so each counts with the mean tile.
-InputChange::Kind InputTiles::change_of(const Reading& now, const std::vector<double>& then) const {
+auto InputTiles::change_of(const Reading& now, const std::vector<double>& then) const -> Change {
   InputTerms mean{};
   for (const InputTerms& tile : now.tiles) {
     for (const InputTerm term : {kOfSquares, kOfRootSquares})
       mean[term] += tile[term] / static_cast<double>(now.portion.total);
   }
   comm_->start_all_reduce(std::span<double>(mean), MPI_SUM).wait();
-  int worst = InputChange::kNone;
+  std::array<std::int64_t, 2> counts{};
+  auto& [changed, unrounded] = counts;
   for (std::size_t i = 0; i < now.tiles.size(); ++i) {
     const InputTerms& tile = now.tiles[i];
     const double norm = kLuck * std::sqrt(tile[kOfSquares] + mean[kOfSquares]);
     const double root_norm = kLuck * std::sqrt(tile[kOfRootSquares] + mean[kOfRootSquares]);
     const double change = std::abs(tile[kOfValues] - then[2 * i]);
-    if (!(change <= kInputShare * norm)) worst = InputChange::kCertain;
+    if (!(change <= kInputShare * norm)) ++changed;
     if (std::abs(tile[kOfRoots] - then[2 * i + 1]) > now.share * root_norm && change > 1e-13 * norm)
-      worst = std::max<int>(worst, InputChange::kPossible);
+      ++unrounded;
   }
-  return static_cast<InputChange::Kind>(comm_->all_reduce(worst, MPI_MAX));
+  comm_->start_all_reduce(std::span<std::int64_t>(counts), MPI_SUM).wait();
+  const auto least = unrounded > 0 ? InputChange::kPossible : InputChange::kNone;
+  return {changed > 0 ? InputChange::kCertain : least, 8 * changed < now.portion.total};
 }
 
 }  // namespace sbx::run

@@ -18,14 +18,19 @@ bool needs_tiles(const InputColumn& column, const InputForm& form);
 
 class InputTiles {
  public:
+  struct Change {
+    InputChange::Kind kind = InputChange::kNone;
+    bool is_local = false;  ///< Nearly all tiles agree.
+  };
+
   InputTiles(const comm::Communicator& comm, const InputPart& values, const InputOrder& order);
 
   /// See `TiledInput::values`. Not collective.
   [[nodiscard]] std::uint64_t digest() const { return digest_; }
   void keep(checkpoint::Checkpointer& checkpointer, const TiledInput& as) const;
   /// As if those of the store were known to be in the same order.
-  [[nodiscard]] InputChange::Kind change_since(checkpoint::Checkpointer& checkpointer,
-                                               const TiledInput& stored) const;
+  [[nodiscard]] Change change_since(checkpoint::Checkpointer& checkpointer,
+                                    const TiledInput& stored) const;
 
  private:
   /// The values as one real type.
@@ -36,8 +41,7 @@ class InputTiles {
     std::vector<InputTerms> tiles;
   };
 
-  [[nodiscard]] InputChange::Kind change_of(const Reading& now,
-                                            const std::vector<double>& then) const;
+  [[nodiscard]] Change change_of(const Reading& now, const std::vector<double>& then) const;
 
   const comm::Communicator* comm_;
   std::vector<Reading> readings_;

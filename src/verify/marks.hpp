@@ -37,6 +37,7 @@ class Marks {
   /// This rank's.
   [[nodiscard]] std::vector<double>& numbers() { return numbers_; }
   /// `place` counts this rank's things.
+  [[nodiscard]] double& value(std::size_t place) { return numbers_.at(place * numbers_each_); }
   void put(std::size_t place, std::size_t number, const Mark& mark);
 
   /// These three are collective.

@@ -415,8 +415,8 @@ InputChange PresentInputs::change_since(const InputSummaries& stored,
   return worst;
 }
 
-// A form whose few sums are near the stored one's is taken to be in its order. On other boxes the
-// values may still lie in one of their own, and then they are the same ones.
+// A form is taken to be in the stored order if its few sums are near, or nearly all its tiles. On
+// other boxes the values may still lie in one of their own, and then they are the same ones.
 std::optional<Kind> PresentInputs::change_of_tiles(checkpoint::Checkpointer& checkpointer,
                                                    const TiledInput& then,
                                                    const InputColumn& column) const {
@@ -428,11 +428,12 @@ std::optional<Kind> PresentInputs::change_of_tiles(checkpoint::Checkpointer& che
   for (std::size_t i = 0; i < orders.size() && least != kNone; ++i) {
     const InputForm& now = column.forms.at(i);
     const auto [surer, order] = std::minmax(then.form.order, now.order);
-    if (now.bytes != then.form.bytes || (surer == InputForm::kByRank && order != surer) ||
-        comm_->any(change_of(then.form, now, column) == kCertain))
-      continue;
+    if (now.bytes != then.form.bytes || (surer == InputForm::kByRank && order != surer)) continue;
+    const bool is_near = comm_->all(change_of(then.form, now, column) != kCertain);
+    if (!is_near && (order == InputForm::kByRank || order == InputForm::kMaybe)) continue;
     const InputTiles tiles(*comm_, values, orders[i]);
-    Kind kind = tiles.change_since(checkpointer, then);
+    auto [kind, is_local] = tiles.change_since(checkpointer, then);
+    if (!is_near && !is_local) continue;
     if (then.boxes != summaries_.boxes) {
       if (order == InputForm::kByRank || order == InputForm::kMaybe) kind = std::min(kind, kLikely);
       if (tiles.digest() == then.values) kind = std::min(kind, kPossible);

@@ -26,20 +26,24 @@ constexpr std::int64_t kSums = 2;
 /// A test step from rest.
 struct Shot {
   std::size_t place = 0;  ///< In `SourceMarks::steps`.
+  std::size_t group = 0;  ///< See `Firings::of_source`.
   /// If it is not 0, the group's sources all get this scale, so that none is faint.
   std::uint8_t scale = 0;
 };
 
 std::vector<Shot> shots_of(const SourceMarks& marks, const Firings& firings,
                            std::span<const std::uint8_t> scales) {
-  std::vector<std::set<std::uint8_t>> of_group(marks.steps.size() + 1);
-  for (std::size_t i = 0; i < firings.of_source.size(); ++i)
-    of_group.at(firings.of_source[i]).insert(scales[i]);
+  const auto& firsts = firings.first_onsets;
+  std::vector<std::set<std::uint8_t>> of_group(firsts.size() + 2);
+  for (std::size_t i = 0; i < std::min(firings.of_source.size(), scales.size()); ++i)
+    of_group[firings.of_source[i]].insert(scales[i]);
   std::vector<Shot> shots;
   for (std::size_t place = 0; place < marks.steps.size(); ++place) {
-    shots.push_back({place});
-    const auto& own = of_group[place + 1];
-    if (!own.empty() && *own.rbegin() > *own.begin() + 1) shots.push_back({place, *own.rbegin()});
+    const std::size_t group = std::ranges::find(firsts, marks.steps[place]) - firsts.begin() + 1;
+    shots.push_back({place, group});
+    const auto& own = of_group[group];
+    if (!own.empty() && *own.rbegin() > *own.begin() + 1)
+      shots.push_back({place, group, *own.rbegin()});
   }
   return shots;
 }
@@ -58,7 +62,7 @@ void fire(Trial& trial, const Firings& firings, std::span<const std::uint8_t> sc
 
 void take_shot(Trial& trial, const SourceMarks& marks, const Firings& firings,
                std::span<const std::uint8_t> scales, const Shot& shot) {
-  if (!firings.of_source.empty()) return fire(trial, firings, scales, shot.place + 1, shot.scale);
+  if (!firings.of_source.empty()) return fire(trial, firings, scales, shot.group, shot.scale);
   trial.from_rest([&] { trial.step(marks.steps[shot.place]); });
 }
 
@@ -125,6 +129,21 @@ std::vector<std::int64_t> loud_steps(const comm::Communicator& comm,
   return chosen;
 }
 
+/// The first onsets of the loudest groups whose sums could hide a source. Rank 0's count.
+std::vector<std::int64_t> wide_groups(const comm::Communicator& comm, const StepProjections& marks,
+                                      double strongest) {
+  constexpr std::size_t kMostGroups = 32;
+  const auto squares = [&](std::int64_t n) { return marks.answers[n].squares; };
+  std::vector<std::int64_t> onsets = marks.firings.first_onsets;
+  std::erase_if(onsets,
+                [&](std::int64_t n) { return !(squares(n) > kFewNodes * strongest * strongest); });
+  std::ranges::sort(onsets, std::greater(), squares);
+  onsets.resize(std::min(onsets.size(), kMostGroups));
+  std::ranges::sort(onsets);
+  comm.broadcast(onsets, 0);
+  return onsets;
+}
+
 /// Whether a tile of the state is further from `then` than round-off and a faint source could take
 /// it. `share` is for the tile's own values, and `spread` for what a transform brings from others.
 bool has_moved(Trial& trial, const Identity& stored, std::span<const double> then,
@@ -175,8 +194,20 @@ std::int64_t find_suspects(const Identity& stored, const StepProjections& now,
   if (!stored.source_marks) return 0;
   const SourceMarks& marks = *stored.source_marks;
   std::int64_t suspects = 0;
-  for (std::int64_t n = 0; n < end && marks.sources > 0; ++n)
-    suspects |= differ(now.sources[n].sum, sums[n], kFloatShare / 10) ? 1 : 0;
+  const auto has_other_sum = [&](std::int64_t first, std::int64_t last, double of_norm) {
+    bool has = false;
+    for (std::int64_t n = first; n < last; ++n) {
+      const auto& [sum, squares, unused] = now.sources[n];
+      has |= differ(sum, sums[n], kFloatShare / 10 + of_norm * std::sqrt(squares));
+    }
+    return has;
+  };
+  // A source's sums hold any edit of the steps to come, so then round-off alone must not lead
+  // there.
+  const auto all = std::min(stored.projected_steps, std::ssize(now.sources));
+  if (marks.sources > 0 &&
+      has_other_sum(0, end, has_other_sum(end, all, kFloatShare / 10) ? kFloatShare / 10 : 0))
+    suspects = 1;
   const auto& places = stored.by_amplitudes ? now.answers : now.sources;
   const auto then = sums.subspan(stored.by_amplitudes ? stored.projected_steps : 0);
   for (int bit = 1; const std::int64_t n : marks.steps) {
@@ -219,7 +250,8 @@ void mark_sources(Trial& trial, const Identity& identity, Signature& signature) 
                 : trial.from_rest([&] { trial.step(n); });
   if (!is_wide(trial, identity, marks)) return;
 
-  marks.steps = by_amplitudes ? firings.first_onsets : loud_steps(comm, sources, n);
+  marks.steps =
+      by_amplitudes ? wide_groups(comm, *of_steps, marks.strongest) : loud_steps(comm, sources, n);
   const auto shots = shots_of(marks, firings, signature.scales);
   const Tiling tiling(comm, trial.state());
   signature.source_tiles.resize(kSums * shots.size() * tiling.portion().count);

@@ -84,7 +84,7 @@ def test_the_watch_keeps_no_variable_alive(tmp_path: Path) -> None:
     start()""", tmp_path)
 
 
-def test_so_is_a_whole_of_which_views_were_protected(tmp_path: Path) -> None:
+def test_so_is_a_whole_or_a_part_of_what_was_protected(tmp_path: Path) -> None:
     check("""
     folders = map(str, range(100))
     def start(whole, view, body):
@@ -96,7 +96,8 @@ def test_so_is_a_whole_of_which_views_were_protected(tmp_path: Path) -> None:
             run.no_test_steps()
             run.solve(scope["step"])
     for whole, view in (("first", "y[0]"), ("first.reshape(2, -1)", "y[1].reshape(first[0].shape)"),
-                        ("first[1].ravel()", "y.reshape(first[0].shape)")):
+                        ("first[1].ravel()", "y.reshape(first[0].shape)"),
+                        ("first[0, 1:-1]", "first[0]")):
         for body in "y = y + 1", "y = y + first.max()":
             assert "bound its name" in refusal(start, whole, view, body), (whole, body)
         for body in "y += 1", "old = y; y = y + 1; old[...] = y; y = old", "y = y + 0":

@@ -172,6 +172,8 @@ TEST(RestartPolicy, LetsARestartGoOnWithTheNextWindowOrAnotherTeamsShots) {
   EXPECT_EQ(decide(stored, restart, {.upstream = longer, .edits = longer}).action, refuse);
   stored.has_ended = true;
   EXPECT_EQ(decide(stored, restart, {.upstream = longer, .edits = longer}).action, resume);
+  restart.has_job_moved_on = true;
+  EXPECT_EQ(decide(stored, restart, {.upstream = longer, .edits = longer}).action, refuse);
 
   const UpstreamChange dealt{.has_added_run = true, .has_left_out_run = true};
   restart.has_independent_teams = true;

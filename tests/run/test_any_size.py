@@ -41,13 +41,14 @@ def test_a_pulse_on_a_background_shows_with_no_test_steps(tmp_path: Path) -> Non
     assert not start(solve, "out", 2, first)
     for last, ranks in (3, 2), (4, 1):
         assert "another state" in start(solve, "out", last, np.roll(first, 1, 2), ranks=ranks)
-        assert not start(solve, "out", last, rounded(first), ranks=ranks)""", tmp_path)
+        assert not start(solve, "out", last, rounded(first), ranks=ranks)
+    assert not start(solve, "out", 5, first * (1 + 1e-7))""", tmp_path)
 
 
 @pytest.mark.parametrize("layout", ["model[rows]", "model", "model[rows].view('V4')",
                                     "np.pad(model[rows], 1)"])
 def test_a_cell_of_a_large_input_shows(layout: str, tmp_path: Path) -> None:
-    check(GRID.replace("SHAPE", "256, 256, 256") + """
+    check(GRID.replace("SHAPE", "128, 256, 256") + """
     def solve(run, rows, where, last, model):
         w, own = np.zeros(model[rows].shape, "f4"), LAYOUT
         run.protect_field("w", w, *where)
@@ -56,7 +57,7 @@ def test_a_cell_of_a_large_input_shows(layout: str, tmp_path: Path) -> None:
         run.solve(lambda n: None, last_step=last)
     model = np.full(grid, 0.3, "f4")
     edited = model.copy()
-    edited[200, 5, 9] *= 1.0006
+    edited[100, 5, 9] *= 1.0005
     named = dict(checkpoint_fingerprint="shot")
     assert not start(solve, "out", 1, model, **named)
     assert "the input model has other values" in start(solve, "out", 2, edited, **named)
@@ -68,6 +69,25 @@ def test_a_cell_of_a_large_input_shows(layout: str, tmp_path: Path) -> None:
     del os.environ["SBX_ACCEPT_CHANGED_INPUTS"]
     assert not start(solve, "out", 3, edited, ranks=1, **named)""".replace("LAYOUT", layout),
           tmp_path)
+
+
+def test_so_does_one_beside_fill_values_and_on_other_boxes(tmp_path: Path) -> None:
+    check(GRID.replace("SHAPE", "96, 64, 64") + """
+    def solve(run, rows, where, last, model):
+        w = np.zeros(model[rows].shape, "f4")
+        run.protect_field("w", w, *where)
+        run.input("model", lambda: model[rows])
+        run.no_test_steps()
+        run.solve(lambda n: None, last_step=last)
+    for land in 1, 1e20:
+        model = (2 + np.sin(np.indices(grid).sum(0))).astype("f4")
+        model[:, :2] = land
+        edited, named = model.copy(), dict(checkpoint_fingerprint="shot")
+        edited[70, 5, 8] += 0.01
+        assert not start(solve, f"out{land}", 1, model, **named)
+        for ranks in 2, 1:
+            assert "other values" in start(solve, f"out{land}", 2, edited, ranks=ranks, **named)
+        assert not start(solve, f"out{land}", 2, rounded(model), **named)""", tmp_path)
 
 
 # Each node but those of the last plane has a source. `gains` act within the step.
@@ -107,7 +127,11 @@ def test_a_faint_source_among_many_shows(form: str, tmp_path: Path) -> None:
         assert "has moved" in start(solve, "strength", 11, moved, strengths)
         said = start(solve, "strength", 11, nodes, changed(strengths, 777, 1.0001))
         assert "source 777" in said, said
-        assert not start(solve, "strength", 11, nodes, rounded(strengths))""", tmp_path, form)
+        assert not start(solve, "strength", 11, nodes, rounded(strengths))
+        some = nodes[:40], ones[:40], ones[:40], 0 * nodes[:40]
+        assert not start(solve, "few", 10, *some)
+        assert not start(solve, "few", 11, some[0], some[1] * (1 + 2e-6), *some[2:])""",
+          tmp_path, form)
 
 
 def test_sources_that_begin_in_turn_take_few_test_steps(tmp_path: Path) -> None:

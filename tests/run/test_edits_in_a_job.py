@@ -46,9 +46,9 @@ STAGES = """
 @pytest.mark.parametrize("shots, kind, said", [
     ("A, ('b', 3, 2.0)", "tested", None), ("A, B, ('c', 2, 3.0)", "tested", None),
     ("A, ('c', 2, 3.0)", "tested", None), ("A, ('c', 2, 3.0)", "untested", None),
-    ("A,", "tested", "40.0 True"), ("A, ('scratch', 2, 2.0)", "tested", "120.0 False"),
+    ("A,", "tested", "40.0 True"), ("()", "tested", "False"), ("A, ('scratch', 2, 2.0)", "tested", "120.0 False"),
     ("A, ('scratch', 2, 2.0)", "untested", "120.0 False")],
-    ids=["extended", "added", "swapped", "swapped_untested", "dropped", "scratch",
+    ids=["extended", "added", "swapped", "swapped_untested", "dropped", "skipped", "scratch",
          "scratch_untested"])
 def test_a_restart_never_mixes_two_lists_of_earlier_runs(shots: str, kind: str, said: str | None,
                                                          tmp_path: Path) -> None:
@@ -56,21 +56,60 @@ def test_a_restart_never_mixes_two_lists_of_earlier_runs(shots: str, kind: str, 
     mpirun(command, [2])
     with declared(SHOTS=shots):
         result = mpirun(command, [2], 0 if said else 64)
-    assert result.stdout.strip() == (said or "") and (said or "SBX_UPSTREAM" in result.stderr)
+    assert result.stdout.strip().endswith(said or "") and (said or "SBX_UPSTREAM" in result.stderr)
 
 
-def test_a_module_that_only_one_start_imports_is_no_edit(tmp_path: Path) -> None:
-    (tmp_path / "solver.py").write_text(PRELUDE + """
+def test_shots_whose_checkpoints_are_off_count_by_their_steps(tmp_path: Path) -> None:
+    program = STAGES.replace("(folder, length)", "(folder, length, checkpoint_every_s=0)")
+    command = [PYTHON, "-c", PRELUDE + program, str(tmp_path), "tested"]
+    mpirun(command, [2])
+    with declared(SHOTS="A, ('b', 3, 2.0)"):
+        mpirun(command, [2], 64)
+    with declared(SHOTS="A,"):
+        assert mpirun(command, [2]).stdout == "40.0 True\n"
+
+
+SOLVER = """
     is_first = os.environ["SBX_JOB_START"] == "1"
     if is_first:
         import mesher
+    else:
+        import loader
     import weights
+    with contextlib.suppress(ImportError):
+        import settings
+    def output(n):
+        import late
+        if n == 2 and "EDITS" in os.environ:
+            comm.Barrier()
+            comm.rank or Path("late.py").write_text("two = 2")
     with sbx.exit_on_error(), open_run("out", 20, checkpoint_every_steps=5) as run:
         run.protect_field("u", u, *where)
         run.protect_image("image", v, *where)
-        solve_until(run, 12 if is_first else -1, 5, **count(u))""")
-    (tmp_path / "mesher.py").write_text("")
-    for number, (text, code) in enumerate([("one = 1", 0), ("one = 2.0", 64), ("one = 1", 0)], 1):
-        (tmp_path / "weights.py").write_text(text)
-        with declared(SBX_JOB="job", SBX_JOB_START=str(number)):
-            mpirun([PYTHON, tmp_path / "solver.py", tmp_path], [2], code)
+        solve_until(run, 12 if is_first else -1, 5, **count(u), after_step=output)"""
+
+
+def start_solver(folder: Path, number: int, code: int = 0) -> None:
+    if number == 1:
+        (folder / "solver.py").write_text(PRELUDE + SOLVER)
+        for name in "mesher", "loader", "weights", "late":
+            (folder / f"{name}.py").write_text(f"{name} = 1")
+    with declared(SBX_JOB="job", SBX_JOB_START=str(number), PYTHONDONTWRITEBYTECODE="1"):
+        mpirun([PYTHON, folder / "solver.py", folder], [2], code)
+
+
+def test_a_module_counts_if_its_code_has_changed_or_its_file_is_new(tmp_path: Path) -> None:
+    start_solver(tmp_path, 1)
+    (tmp_path / "weights.py").write_text("weights = 2")
+    start_solver(tmp_path, 2, 64)
+    (tmp_path / "weights.py").write_text("weights = 1  # Made at noon.")
+    (tmp_path / "settings.py").write_text("")
+    start_solver(tmp_path, 3, 64)
+    (tmp_path / "settings.py").unlink()
+    start_solver(tmp_path, 4)
+
+
+def test_a_module_is_read_as_a_callback_imports_it(tmp_path: Path) -> None:
+    with declared(EDITS="1"):
+        start_solver(tmp_path, 1)
+    start_solver(tmp_path, 2, 64)

@@ -54,7 +54,26 @@ def test_an_array_that_was_read_may_be_kept_again_only_with_its_values(tmp_path:
     assert stack("u * (1 + 1e-7 * np.sin(nodes))", machines=3) == "8.0\n"
     with declared(SBX_UPSTREAM="redo"):
         assert stack("u / 2") == "4.0\n"
-    assert stack("u / 2") == "4.0\n"
+    assert stack("u / 2") == stack("") == "4.0\n"
+
+
+def test_a_fill_value_hides_no_change(tmp_path: Path) -> None:
+    for gain, code in (1, 0), (2, 64), (1, 0):
+        start(STACK, tmp_path, "a", f"np.where(nodes == 5, 1e20, {gain} * u)", code=code)
+
+
+def test_another_program_may_keep_the_same_values_again(tmp_path: Path) -> None:
+    shots = STACK[:STACK.index("        def add")]
+    for values, code in ("u", 0), ("u", 0), ("-u", 64):
+        start(shots, tmp_path, "ab", values)
+        start(STACK, tmp_path, "ab", "", code=code)
+
+
+def test_an_array_from_before_the_steps_counts_too(tmp_path: Path) -> None:
+    program = STACK.replace("**count(u))", """**count(u), before_steps=lambda n: run.keep(
+                "result", 0 * u + float(words[2]), *where))""")
+    for value, code in (1, 0), (1, 0), (2, 64), (1, 0):
+        start(program, tmp_path, "ab", "", value, code=code)
 
 
 def test_a_restart_is_refused_for_such_an_array_too(tmp_path: Path) -> None:

@@ -2,6 +2,7 @@
 
 See journal/python-program.md."""
 
+import ast
 import functools
 import hashlib
 import importlib.machinery
@@ -11,6 +12,7 @@ import struct
 import sys
 import sysconfig
 import threading
+import time
 from pathlib import Path
 from types import FrameType, ModuleType
 from typing import Any, NamedTuple
@@ -31,6 +33,7 @@ hashes: dict[str, Hashes | None] = {}
 seen: set[str] = set()
 searched: set[str] = set()  # Those that have been searched for installed packages.
 late: dict[str, tuple[str, str, str]] = {}
+first: dict[str, tuple[str, str]] = {}  # The others, with their file and `meaning_of` it.
 STANDARD_LIBRARY = {os.path.dirname(os.__file__), sysconfig.get_path("stdlib"),
                     sysconfig.get_path("platstdlib")}
 # These are to a script what the C library is to an executable.
@@ -55,8 +58,8 @@ def code_in(data: bytes) -> bytes:
         return data
     note, no_bits, allocated = 7, 8, 2
     try:
-        first, size, count = struct.unpack_from("<Q10xHH", data, 40)
-        sections = [struct.unpack_from("<4xIQ8xQQ", data, first + i * size) for i in range(count)]
+        table, size, count = struct.unpack_from("<Q10xHH", data, 40)
+        sections = [struct.unpack_from("<4xIQ8xQQ", data, table + i * size) for i in range(count)]
     except struct.error:
         return data
     return b"".join(data[start:start + length] for kind, flags, start, length in sections
@@ -103,18 +106,22 @@ def is_standard(file: str) -> bool:
     return any(map(Path(os.path.abspath(file)).is_relative_to, STANDARD_LIBRARY))
 
 
-@functools.cache
-def hash_of_package(name: str, old_root: str) -> str:
-    """Of all code in the package that `import name` would find now. It is not imported."""
+def files_of_package(name: str, old_root: str) -> list[Path]:
+    """All code in the package that `import name` would find now. It is not imported."""
     loaded = getattr(sys.modules.get(name), "__spec__", None)
     spec = loaded or importlib.machinery.PathFinder.find_spec(name, [*sys.path, old_root])
     files = [Path(spec.origin)] if spec and spec.origin else []
     for folder in (spec and spec.submodule_search_locations) or []:
         files += sorted(Path(folder).rglob("*"))
+    return [file for file in files
+            if file.suffix in (".py", ".pyc", ".so") and file.parent.name != "__pycache__"]
+
+
+@functools.cache
+def hash_of_package(name: str, old_root: str) -> str:
     whole = hashlib.sha256()
-    for file in files:
-        if file.suffix in (".py", ".pyc", ".so") and file.parent.name != "__pycache__":
-            whole.update(hash_of({"__file__": str(file)}, True) or b"")
+    for file in files_of_package(name, old_root):
+        whole.update(hash_of({"__file__": str(file)}, True) or b"")
     return whole.hexdigest()
 
 
@@ -157,20 +164,56 @@ def digest(caller: Globals, of_code: bool) -> int | None:
     return int.from_bytes(whole.digest()[:8], "little")
 
 
+def read_new() -> None:
+    for module in own_modules(set(sys.modules.copy()) - seen):
+        hash_of(module)
+
+
+@functools.cache
+def meaning_of(file: str) -> str:
+    """A hash without comments and docstrings, in which a generator may say when it ran."""
+    try:
+        tree = ast.parse(Path(file).read_bytes())
+    except (OSError, SyntaxError, ValueError):
+        return (hash_of({"__file__": file}, True) or b"").hex()
+    for node in ast.walk(tree):
+        if isinstance(node, ast.Expr) and isinstance(node.value, ast.Constant):
+            node.value.value = None
+    return hashlib.sha256(ast.dump(tree).encode()).hexdigest()
+
+
+def machine() -> str:
+    return os.environ.get("SBX_MACHINE") or os.uname().nodename
+
+
+def is_newer(file: str | Path, time_s: float) -> bool:
+    return os.path.exists(file) and os.stat(file).st_ctime > time_s
+
+
 def list_first(caller: Globals) -> str:
-    """The file and the hash of each part of that digest that has both, by the module's name."""
-    modules = [main_globals(), *own_modules(seen, caller)]
-    return json.dumps({str(module.get("__name__")): (os.path.abspath(module["__file__"]), code.hex())
-                       for module in filter(has_file, modules) if (code := hash_of(module, True))})
+    """Each part of that digest that has a file, with where and when that was read."""
+    for module in filter(has_file, [main_globals(), *own_modules(seen, caller)]):
+        file = os.path.abspath(module["__file__"])
+        first[str(module.get("__name__"))] = file, meaning_of(file)
+    return json.dumps(dict(machine=machine(), time_s=time.time(), modules=first))
 
 
 def has_edit_of_first(listed: str) -> bool:
-    """A start may import other modules than the last, or compile one into a new folder."""
-    for name, (file, old) in json.loads(listed or "{}").items():
-        module = main_globals() if name == "__main__" else next(iter(loaded_modules({name})), {})
-        if not has_file(module) or module["__file__"].endswith(".so"):
-            module = {"__file__": file}
-        if (code := hash_of(module, True)) and code.hex() != old:
+    """A start or a rank may import other modules than the last, or make one under a new name. So a
+    module that only one has counts if its file has come or gone since."""
+    then = json.loads(listed)
+    old: dict[str, tuple[str, str]] = then["modules"]
+    for name in old.keys() | first.keys():
+        file, meaning = first.get(name) or old[name]
+        if file.endswith(".so") and (name not in old or old[name][0] != file):
+            continue
+        if name in old and name in first:
+            is_edit = meaning != old[name][1]
+        elif name in first:
+            is_edit = is_newer(file, then["time_s"]) and all(meaning != it for _, it in old.values())
+        else:
+            is_edit = meaning_of(file) != meaning and all(meaning != it for _, it in first.values())
+        if is_edit and (name in first or os.path.exists(file) or not file.endswith(".so")):
             return True
     return False
 
@@ -208,6 +251,19 @@ def with_late(listed: str) -> str:
     return json.dumps(present(listed))
 
 
-def has_edit(listed: str) -> bool:
+def edited(listed: str) -> dict[str, tuple[str, str, str]]:
     now = present(listed)
-    return any(now[name][2] != old[2] for name, old in json.loads(listed or "{}").items())
+    return {name: now[name] for name, old in json.loads(listed or "{}").items()
+            if now[name][2] != old[2]}
+
+
+def has_edit(listed: str) -> bool:
+    return bool(edited(listed))
+
+
+def has_edit_in_job(of_first: str, listed: str) -> bool:
+    then = json.loads(of_first or "{}")
+    if then.get("machine", machine()) == machine():
+        return has_edit(listed)
+    return any(is_newer(one, then["time_s"]) for name, (file, path, _) in edited(listed).items()
+               for one in ([file] if path else files_of_package(name.removesuffix(".*"), file)))

@@ -80,7 +80,7 @@ def root_of(array: Any) -> Any:
 
 
 class Way:
-    """A path that led to an item, or to an array that it is a view of, as with `y` and `y[0]`."""
+    """A path that led to an item, or to another array over its memory, as with `y` and `y[0]`."""
 
     def __init__(self, path: _names.Path, end: Any, item: Item) -> None:
         self.path, self.item = path, item
@@ -96,7 +96,7 @@ class Way:
         return np.ndarray(buffer=root_of(array).ravel("K"), **self.layout)
 
     def holds(self, variables: object) -> bool:
-        return covers(_names.follow(variables, self.path), self.item.array())
+        return overlaps(_names.follow(variables, self.path), self.item.array())
 
     def replacement(self, variables: object) -> Any:
         """The other array that it leads to now, or None."""
@@ -104,12 +104,11 @@ class Way:
         return end if not self.holds(variables) and replaces(end, self.first_end()) else None
 
 
-def covers(whole: object, array: Any) -> bool:
-    if whole is array or not _names.is_array(whole):
-        return whole is array
+def overlaps(other: object, array: Any) -> bool:
+    if other is array or not _names.is_array(other):
+        return other is array
     root = root_of(array)
-    return bool(whole.nbytes >= array.nbytes and root_of(whole) is root and root.flags.forc
-                and np.shares_memory(whole, array))
+    return bool(root_of(other) is root and root.flags.forc and np.shares_memory(other, array))
 
 
 @dataclass
@@ -178,10 +177,18 @@ class Watch:
         words = _names.words_in(code) if code else set()
         bound = assignments_in(code) if code else {}
         reached = _names.reach(variables, {*words, *vars(variables), "__call__"})
-        # The loop may keep its name for the item and move that for a whole, or the other way round.
-        for item, is_itself in itertools.product(self.items, (True, False)):
+
+        def kind_of(path: _names.Path, end: Any, array: Any) -> str:
+            """A name for a part may well be reused, so it counts only as in `u = u + v`."""
+            if end is array or not overlaps(end, array):
+                return "itself" * (end is array)
+            is_updated = any(bound.get(_names.word_of(path), []))
+            return "whole" if end.nbytes >= array.nbytes else "part" * is_updated
+
+        # The loop may keep its names of one kind, and move those of another.
+        for item, kind in itertools.product(self.items, ("itself", "whole", "part")):
             ways = [Way(path, end, item) for path, end in reached
-                    if (end is item.array()) == is_itself and covers(end, item.array())]
+                    if kind_of(path, end, item.array()) == kind]
             bindings = [(way, bound.get(_names.word_of(way.path), [])) for way in ways]
             updated = [way for way, lines in bindings if item.is_sum or any(lines)]
             summed = [way for way, lines in bindings

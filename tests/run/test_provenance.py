@@ -101,5 +101,5 @@ if not is_again:
         launch(tmp_path, program.replace("float(weight)", "1.0 + is_again"), tmp_path / "input",
                "0", "1")
     with pytest.raises(AssertionError, match="edited or rebuilt during its job"):
-        launch(tmp_path, program.replace("  pass", "  print('#', file=open(__file__, 'a'))"),
+        launch(tmp_path, program.replace("  pass", "  print('0 + 0', file=open(__file__, 'a'))"),
                tmp_path / "text", "0", "1")

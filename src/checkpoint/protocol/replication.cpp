@@ -71,7 +71,7 @@ Task<> Cluster::top_up(std::vector<Need> needs, Place place, const Placement& ri
     for (std::size_t i = 0; i < orders.size(); ++i) {
       const int machine = placement_.machine_of(orders[i].first);
       const auto& failure = failures[i];
-      std::vector<Need> one(1, std::move(ordered[i]));
+      std::vector<Need> one(1, ordered[i]);
       if (!failure) one[0].holders().push_back(machine);
       bool is_at_fault = failure && !failed.contains(machine);
       if (is_at_fault && failure->kind() != Fault::disk_full && one[0].damaged.empty()) {

@@ -56,8 +56,7 @@ def test_an_unreadable_manifest_keeps_no_later_save_out(
     name = next(tmp_path.glob("archive/checkpoints/*/*.manifest")).name
     with monkeypatch.context() as patch:
         ail(tmp_path, patch, f"*/archive/checkpoints/*/{name}", BAD_SECTOR)
-        said = start(COUNTER, tmp_path, folder, 100, 21, "checkpoint_archive=archive",
-                     "checkpoint_fingerprint=shot").stderr
+        said = shot(tmp_path, folder, 20)
     assert "not archived" not in said and list(tmp_path.glob(f"archive/checkpoints/*/{name}"))
     shutil.rmtree(tmp_path / "stores")
     assert "checkpoint of step 20" in shot(tmp_path, folder, 40)

@@ -26,34 +26,45 @@ double trait_of(const run::Sketch& sketch) {
   return trait;
 }
 
-/// A digest of a column that holds on any boxes, or 0. A short list may hold a box's size, so it
+/// One of a column that holds on any boxes, or null. A short list may hold a box's size, so it
 /// counts only where nothing else tells two problems apart.
-std::uint64_t digest_of(const run::InputColumn& column, bool takes_lists) {
+const run::InputForm* form_for_trait(const run::InputColumn& column, bool takes_lists) {
   constexpr std::int64_t kMostListBytes = 128;
   const auto form = [&](run::InputForm::Order order) {
     const auto found = std::ranges::find(column.forms, order, &run::InputForm::order);
     return found != column.forms.end() ? &*found : nullptr;
   };
   if (const auto* by_node = form(run::InputForm::kByNode))
-    return by_node->sums.empty() ? 0 : by_node->digest;
+    return by_node->sums.empty() ? nullptr : by_node;
   const auto* list = form(run::InputForm::kCopies);
-  if (list == nullptr) return 0;
+  if (list == nullptr) return nullptr;
   const bool is_on_one_rank = list->bytes == column.forms.front().bytes;
-  return is_on_one_rank || (takes_lists && list->bytes <= kMostListBytes) ? list->digest : 0;
+  return is_on_one_rank || (takes_lists && list->bytes <= kMostListBytes) ? list : nullptr;
 }
 
 /// An outline would hide one cell of the model, which the inputs show. With none, the initial state
 /// and the fingerprint stand in.
 double trait_of(const run::CheckRecord& record, const std::string& fingerprint) {
+  // Two traits may differ by 1e-3, and so an input by 1e-5 of its norm.
+  constexpr double kInputWeight = 100;
   const auto& outline = record.identity.outline;
+  double trait =
+      trait_of(outline ? outline->sketch : record.identity.initial.value_or(run::Sketch()));
   std::uint64_t digest = outline ? 0 : base::checksum(std::as_bytes(std::span(fingerprint)));
   const auto& declared = record.program.inputs;
   for (const auto& input : declared ? declared->inputs : std::span<const run::InputSummary>()) {
-    for (const run::InputColumn& column : input.columns)
-      digest = run::scramble(digest + digest_of(column, !outline));
+    for (const run::InputColumn& column : input.columns) {
+      const run::InputForm* form = form_for_trait(column, !outline);
+      if (form == nullptr) continue;
+      if (form->norms.size() != 1 || !std::isnormal(form->norms[0])) {
+        digest = run::scramble(digest + form->digest);
+        continue;
+      }
+      const double sum = std::reduce(form->sums.begin(), form->sums.end());
+      trait += kInputWeight * (std::log(form->norms[0]) + sum / form->norms[0]);
+    }
   }
-  return trait_of(outline ? outline->sketch : record.identity.initial.value_or(run::Sketch())) +
-         static_cast<double>(digest >> 44);
+  return trait + static_cast<double>(digest >> 44);
 }
 
 }  // namespace

@@ -50,7 +50,10 @@ def test_a_name_may_be_reused_or_copied_back(tmp_path: Path) -> None:
     for loop in LOOPS:
         start(loop, "image = u / 2; image = 2 * image; stack[0] += image", "image")
         start(loop, "image = +u; image *= 5; stack[0] += image * (u == 9)", "image")
-        start(loop, "image = image + u; stack[0][...] = image", "image")""", tmp_path)
+        start(loop, "image = image + u; stack[0][...] = image", "image")
+        sliced = "line = image[0]\\n " + loop.replace("nonlocal image", "nonlocal image, line")
+        start(sliced, "image += 45 * (u == 9); line = image[0]; line = line + 1", "image")""",
+          tmp_path)
 
 
 def test_a_helper_may_reuse_its_parameter_and_hold_any_object(tmp_path: Path) -> None:

@@ -46,8 +46,9 @@ STAGES = """
 @pytest.mark.parametrize("shots, kind, said", [
     ("A, ('b', 3, 2.0)", "tested", None), ("A, B, ('c', 2, 3.0)", "tested", None),
     ("A, ('c', 2, 3.0)", "tested", None), ("A, ('c', 2, 3.0)", "untested", None),
-    ("A,", "tested", "40.0 True"), ("()", "tested", "False"), ("A, ('scratch', 2, 2.0)", "tested", "120.0 False"),
-    ("A, ('scratch', 2, 2.0)", "untested", "120.0 False")],
+    ("A,", "tested", "40.0 True"), ("()", "tested", "False"),
+    ("A, ('scratch', 2, 2.0)", "tested", "120.0 False"),
+    ("A, ('scratch', 2, 2 + 1e-15)", "untested", "False")],
     ids=["extended", "added", "swapped", "swapped_untested", "dropped", "skipped", "scratch",
          "scratch_untested"])
 def test_a_restart_never_mixes_two_lists_of_earlier_runs(shots: str, kind: str, said: str | None,
@@ -94,6 +95,7 @@ def start_solver(folder: Path, number: int, code: int = 0) -> None:
         (folder / "solver.py").write_text(PRELUDE + SOLVER)
         for name in "mesher", "loader", "weights", "late":
             (folder / f"{name}.py").write_text(f"{name} = 1")
+        (folder / "mesher.py").write_text("def formula(x): return x" + 1200 * " + x")
     with declared(SBX_JOB="job", SBX_JOB_START=str(number), PYTHONDONTWRITEBYTECODE="1"):
         mpirun([PYTHON, folder / "solver.py", folder], [2], code)
 

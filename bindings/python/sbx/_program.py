@@ -13,6 +13,7 @@ import sys
 import sysconfig
 import threading
 import time
+import warnings
 from pathlib import Path
 from types import FrameType, ModuleType
 from typing import Any, NamedTuple
@@ -150,8 +151,11 @@ def read(caller: Globals | None = None, of_code: bool = False) -> list[bytes | N
     """Of the main script, and its own modules so far."""
     main, names = main_globals(), set(sys.modules.copy())
     seen.update(names)
+    modules = own_modules(names, caller)
+    for module in filter(has_file, [main, *modules]):
+        meaning_of(os.path.abspath(module["__file__"]))
     return [hash_of(main, of_code) if has_file(main) else command(),
-            *(hash_of(module, of_code) for module in own_modules(names, caller))]
+            *(hash_of(module, of_code) for module in modules)]
 
 
 def digest(caller: Globals, of_code: bool) -> int | None:
@@ -173,13 +177,21 @@ def read_new() -> None:
 def meaning_of(file: str) -> str:
     """A hash without comments and docstrings, in which a generator may say when it ran."""
     try:
-        tree = ast.parse(Path(file).read_bytes())
-    except (OSError, SyntaxError, ValueError):
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore")
+            tree = ast.parse(Path(file).read_bytes())
+    except (OSError, SyntaxError, ValueError, RecursionError, MemoryError):
         return (hash_of({"__file__": file}, True) or b"").hex()
+    # `ast.dump` would recurse through a long formula.
+    whole = hashlib.sha256()
     for node in ast.walk(tree):
         if isinstance(node, ast.Expr) and isinstance(node.value, ast.Constant):
             node.value.value = None
-    return hashlib.sha256(ast.dump(tree).encode()).hexdigest()
+        for _, field in ast.iter_fields(node):
+            for one in [len(field), *field] if isinstance(field, list) else [field]:
+                text = type(one).__name__ if isinstance(one, ast.AST) else one
+                whole.update((hex(one) if type(one) is int else ascii(text)).encode())
+    return whole.hexdigest()
 
 
 def machine() -> str:
@@ -210,7 +222,8 @@ def has_edit_of_first(listed: str) -> bool:
         if name in old and name in first:
             is_edit = meaning != old[name][1]
         elif name in first:
-            is_edit = is_newer(file, then["time_s"]) and all(meaning != it for _, it in old.values())
+            is_edit = (is_newer(file, then["time_s"])
+                       and all(meaning != it for _, it in old.values()))
         else:
             is_edit = meaning_of(file) != meaning and all(meaning != it for _, it in first.values())
         if is_edit and (name in first or os.path.exists(file) or not file.endswith(".so")):
@@ -266,4 +279,4 @@ def has_edit_in_job(of_first: str, listed: str) -> bool:
     if then.get("machine", machine()) == machine():
         return has_edit(listed)
     return any(is_newer(one, then["time_s"]) for name, (file, path, _) in edited(listed).items()
-               for one in ([file] if path else files_of_package(name.removesuffix(".*"), file)))
+               for one in ([Path(file)] if path else files_of_package(name.removesuffix(".*"), file)))

@@ -178,17 +178,21 @@ class Watch:
         bound = assignments_in(code) if code else {}
         reached = _names.reach(variables, {*words, *vars(variables), "__call__"})
 
-        def kind_of(path: _names.Path, end: Any, array: Any) -> str:
-            """A name for a part may well be reused, so it counts only as in `u = u + v`."""
+        def kind_of(path: _names.Path, end: Any, item: Item) -> str:
+            """A name for a part may well be reused. So only a field's interior counts, and only as
+            in `u = u + v`."""
+            array: Any = item.array()
             if end is array or not overlaps(end, array):
                 return "itself" * (end is array)
-            is_updated = any(bound.get(_names.word_of(path), []))
-            return "whole" if end.nbytes >= array.nbytes else "part" * is_updated
+            if end.nbytes >= array.nbytes:
+                return "whole"
+            is_interior = not item.is_sum and end.ndim == array.ndim and 4 * end.size > array.size
+            return "part" * (is_interior and any(bound.get(_names.word_of(path), [])))
 
         # The loop may keep its names of one kind, and move those of another.
         for item, kind in itertools.product(self.items, ("itself", "whole", "part")):
             ways = [Way(path, end, item) for path, end in reached
-                    if kind_of(path, end, item.array()) == kind]
+                    if kind_of(path, end, item) == kind]
             bindings = [(way, bound.get(_names.word_of(way.path), [])) for way in ways]
             updated = [way for way, lines in bindings if item.is_sum or any(lines)]
             summed = [way for way, lines in bindings

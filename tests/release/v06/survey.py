@@ -1,4 +1,4 @@
-"""Solves the shots up to 259 but one, and then a run that sums them. Usage: survey.py FOLDER SHOT"""
+"""Solves 260 shots but one, and then a run that sums them. Usage: survey.py FOLDER SHOT"""
 import os
 import sys
 

@@ -46,6 +46,7 @@ The test for state that is not protected compares two results value by value, un
 
 ## Cost
 
+- `sbx-wave` on 128 x 64 x 96 takes one more test step in a start that keeps its signature, and none to confirm a bend. Its stores were 13,684 kB against 13,596 kB, with the release's other changes.
 - A first start makes one pass over the initial state, three over each large input, and one for each of the ladder's five steps. Each sends at most 48 bytes for each line of a box, to the tiles' owners. Wide sources take up to 64 more test steps.
 - A store gains 16 bytes for each tile of an input, 16 for each tile and test step of wide sources, and 16 a source. On 4,096 ranks of 6,300^3 that is 0.24 MB a rank for an input. A record gains a byte a source.
 - A restart with the same bits on the same boxes has one more sum of 8 bytes. It no longer recalls or takes the initial state's tiles.

@@ -30,7 +30,7 @@ My first version hashed the text, and ignored such modules. A tester broke both:
 | A saved run has other steps, is new, or has other values in an array that was read | Refused | The stored steps are worth more than a guess at what the user meant |
 | The same problem and steps come in a new store | Goes on | It is a scratch run. One number of its outline and its inputs tells |
 | Some unread runs are left out, and others are not | An unfinished run starts over | A dropped shot and a skipped one make the same calls, and a new pass is right for both |
-| All unread runs are left out | Goes on | The survey skips finished shots. I first started over here too, which cost each shot its steps up to the first failure |
+| All unread runs are left out | The same, but it goes on if one was as long as this run | The survey then skips finished shots. I first started over here too, which cost each shot its steps up to the first failure |
 | The earlier runs and this finished one all have more steps | Goes on, unless the job had moved on to a new run | A program that grows by windows restarts so |
 | Shots with checkpoints off have other steps in all | Fewer: starts over. More: refused | They have no store to be known by |
 
@@ -63,5 +63,7 @@ A reader with results is refused if it lacks a run that it read, beside another 
 
 - A scratch run with a random problem and a store now ends any restart of a later sum. In 0.7 it did so only after that sum's end.
 - A run that saves nothing may change its problem in a job, if it keeps its steps. So may a saved one in a new folder, by under 1e-3 of its outline, if it declares no inputs.
+- A restart that drops every unread run, of which one was as long as the reader, is taken for such a survey.
+- A module that is imported after sbx, and edited before the first run is made, is read as edited.
 - An independent reader that lacks all the runs that it read keeps its result.
 - The review's change A is done only for the restart's own kinds. `why_stale`, `doubt_` and `retake` remain.

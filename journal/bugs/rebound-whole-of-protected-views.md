@@ -6,6 +6,6 @@ Scripts: `rebound_stacked_state_restarts_from_step_0s_values` and `rebound_parts
 
 **Cause.** Only names of the protected view itself were followed.
 
-**Fix.** `_rebound.py` also follows the names of any array over the same memory. One of a smaller part counts only if a line makes it from itself.
+**Fix.** `_rebound.py` also follows the names of any array over the same memory. One of a smaller part counts only for a field's interior, and if a line makes it from itself. Without the first condition, a tester's `scaled_slice_of_an_image_is_refused` was.
 
 **Test.** `test_so_is_a_whole_or_a_part_of_what_was_protected`.

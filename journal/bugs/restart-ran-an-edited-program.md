@@ -1,7 +1,7 @@
 # A launcher's restart ran an edited program
 
 Scripts: `restart_runs_an_edited_program`, found by a model tester. Another broke the first fix with `restart_takes_up_a_new_module`, `module_edited_before_the_first_save_is_missed` and `module_of_another_rank_is_edited_unseen`,
-and showed that it ended sound jobs with `generated_module_ends_the_restart` and `loss_of_the_first_machine_is_taken_for_an_edit`.
+and showed that it ended sound jobs with `generated_module_ends_the_restart` and `loss_of_the_first_machine_is_taken_for_an_edit`. A third showed `generated_module_of_a_callback_ends_the_restart`, and a crash of the second fix, `long_formula_crashes_the_run`.
 
 **How it showed.** A script was edited during its job, and a machine was lost. The sum was 1.6 times the first script's, where the new one gives 2.
 

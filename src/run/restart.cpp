@@ -176,7 +176,7 @@ std::string Run::Impl::decide_restart(const checkpoint::Restored& restored,
       .has_inner_runs = leeway.has_inner_runs,
       .is_sought = restored.is_sought};
   const run::UpstreamChange change = stored ? upstream_.compare() : run::UpstreamChange{};
-  const run::UpstreamChange edits = now.is_restart ? upstream_.find_edits() : change;
+  const run::UpstreamChange edits = now.is_restart ? upstream_.find_edits(last_step_) : change;
   Particulars of{
       .incomparable = restored.is_sought ? checks_.why_incomparable(stored) : "",
       .output_steps = steps_done() > 0 ? comm_.first_of(compare_output_steps()) : "",

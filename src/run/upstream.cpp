@@ -238,7 +238,7 @@ UpstreamChange Upstream::compare(const std::vector<UpstreamRun>& listed,
 
 // A scratch run comes again in a new store, and perhaps under a new name. A pool of threads may
 // take the runs that it had begun in any order.
-UpstreamChange Upstream::find_edits() const {
+UpstreamChange Upstream::find_edits(std::int64_t last_step) const {
   const Index index(present_);
   std::set<const EndedRun*> added;
   for (const EndedRun& now : present_) added.insert(&now);
@@ -261,10 +261,15 @@ UpstreamChange Upstream::find_edits() const {
     if (now.saves && !repeated.contains(&now) && !is_reordered) present.push_back(now);
   }
   UpstreamChange change = compare(listed, present);
-  // A survey that skips its finished shots opens none, but for what this one reads.
-  change.has_left_out_run &= std::ranges::any_of(listed_.runs, [&](const UpstreamRun& old) {
-    return !old.is_read && old.store != 0 && index.successor_of(old) != nullptr;
-  });
+  // A survey that skips its finished shots opens none, and they are as long as this one.
+  const auto is_unread = [](const UpstreamRun& old) { return !old.is_read && old.store != 0; };
+  const auto is_open = [&](const UpstreamRun& old) {
+    return is_unread(old) && index.successor_of(old) != nullptr;
+  };
+  const auto is_peer = [&](const UpstreamRun& old) { return old.result.steps == last_step; };
+  change.has_left_out_run &=
+      std::ranges::any_of(listed_.runs, is_open) ||
+      (std::ranges::any_of(listed, is_unread) && std::ranges::none_of(listed, is_peer));
   if (!change.has_other_ranks && !is_on_worker_) compare_unsaved_steps(change);
   return change;
 }

@@ -61,7 +61,7 @@ class Upstream {
   bool find_late();
   [[nodiscard]] UpstreamChange compare() const { return compare(listed_.runs, present_); }
   /// The same without the runs that save nothing, and those that have solved their problem again.
-  [[nodiscard]] UpstreamChange find_edits() const;
+  [[nodiscard]] UpstreamChange find_edits(std::int64_t last_step) const;
   [[nodiscard]] std::uint64_t old_pass_id() const { return listed_.old_pass_id; }
   [[nodiscard]] bool has_unsaved_run() const;
   /// Whether that `Handed::origin` is of a run that saves nothing.

@@ -28,7 +28,7 @@ STAGES = """
             run.protect_image("image", image, *where)
             solve_until(run, last, 5, **count(v),
                         after_step=lambda n: np.add(image, fields, out=image))
-            return image.max(), run.statistics().steps_given_up > 0
+            return image.max().round(9), run.statistics().steps_given_up > 0
     def open_run(folder, steps, **options):
         run = sbx.Run(comm, steps=steps, checkpoint_folder=folder, progress=False, **options)
         "stack" in folder and run.no_inputs()
@@ -46,10 +46,10 @@ STAGES = """
 @pytest.mark.parametrize("shots, kind, said", [
     ("A, ('b', 3, 2.0)", "tested", None), ("A, B, ('c', 2, 3.0)", "tested", None),
     ("A, ('c', 2, 3.0)", "tested", None), ("A, ('c', 2, 3.0)", "untested", None),
-    ("A,", "tested", "40.0 True"), ("()", "tested", "False"),
+    ("A,", "tested", "40.0 True"), ("()", "tested", "0.0 True"),
     ("A, ('scratch', 2, 2.0)", "tested", "120.0 False"),
-    ("A, ('scratch', 2, 2 + 1e-15)", "untested", "False")],
-    ids=["extended", "added", "swapped", "swapped_untested", "dropped", "skipped", "scratch",
+    ("A, ('scratch', 2, 2 + 1e-15)", "untested", "120.0 False")],
+    ids=["extended", "added", "swapped", "swapped_untested", "dropped", "all_dropped", "scratch",
          "scratch_untested"])
 def test_a_restart_never_mixes_two_lists_of_earlier_runs(shots: str, kind: str, said: str | None,
                                                          tmp_path: Path) -> None:
@@ -57,7 +57,15 @@ def test_a_restart_never_mixes_two_lists_of_earlier_runs(shots: str, kind: str, 
     mpirun(command, [2])
     with declared(SHOTS=shots):
         result = mpirun(command, [2], 0 if said else 64)
-    assert result.stdout.strip().endswith(said or "") and (said or "SBX_UPSTREAM" in result.stderr)
+    assert result.stdout.strip() == (said or "") and (said or "SBX_UPSTREAM" in result.stderr)
+
+
+def test_a_survey_that_skips_its_finished_shots_keeps_the_next_ones_steps(tmp_path: Path) -> None:
+    program = STAGES.replace('("a", 2, 1.0), ("b", 2, 2.0)', '("a", 20, 1.0), ("b", 20, 2.0)')
+    command = [PYTHON, "-c", PRELUDE + program, str(tmp_path), "tested"]
+    mpirun(command, [2])
+    with declared(SHOTS="()"):
+        assert mpirun(command, [2]).stdout.split()[1] == "False"
 
 
 def test_shots_whose_checkpoints_are_off_count_by_their_steps(tmp_path: Path) -> None:
@@ -108,6 +116,7 @@ def test_a_module_counts_if_its_code_has_changed_or_its_file_is_new(tmp_path: Pa
     (tmp_path / "settings.py").write_text("")
     start_solver(tmp_path, 3, 64)
     (tmp_path / "settings.py").unlink()
+    (tmp_path / "late.py").write_text("late = 1  # Made at noon.")
     start_solver(tmp_path, 4)
 
 

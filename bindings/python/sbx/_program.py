@@ -29,11 +29,11 @@ class Hashes(NamedTuple):
 # A file may be edited while the job runs, so each is read as early as can be, and once.
 hashes: dict[str, Hashes | None] = {}
 # The modules that have been looked at. Of those that came after the first run, the program's own
-# have their file, its path under `sys.path`, and the hash of its code. An installed package has the
-# folder that it was found in, no path, and the hash of all its code.
+# have their file, its path under `sys.path`, the hash of its code, and `meaning_of` it. An
+# installed package has the folder that it was found in, no path, and the hash of all its code.
 seen: set[str] = set()
 searched: set[str] = set()  # Those that have been searched for installed packages.
-late: dict[str, tuple[str, str, str]] = {}
+late: dict[str, tuple[str, ...]] = {}
 first: dict[str, tuple[str, str]] = {}  # The others, with their file and `meaning_of` it.
 STANDARD_LIBRARY = {os.path.dirname(os.__file__), sysconfig.get_path("stdlib"),
                     sysconfig.get_path("platstdlib")}
@@ -171,6 +171,7 @@ def digest(caller: Globals, of_code: bool) -> int | None:
 def read_new() -> None:
     for module in own_modules(set(sys.modules.copy()) - seen):
         hash_of(module)
+        meaning_of(os.path.abspath(module["__file__"]))
 
 
 @functools.cache
@@ -231,7 +232,7 @@ def has_edit_of_first(listed: str) -> bool:
     return False
 
 
-def present(listed: str) -> dict[str, tuple[str, str, str]]:
+def present(listed: str) -> dict[str, tuple[str, ...]]:
     """The late modules and installed packages. The listed ones are as an import would find them."""
     all_names = set(sys.modules.copy())
     for module in loaded_modules(all_names - searched):
@@ -246,17 +247,17 @@ def present(listed: str) -> dict[str, tuple[str, str, str]]:
         if code := hash_of(module, True):
             file = os.path.abspath(module["__file__"])
             path = os.path.relpath(file, root_of(file, module.get("__package__")))
-            late[str(module.get("__name__"))] = file, path, code.hex()
+            late[str(module.get("__name__"))] = file, path, code.hex(), meaning_of(file)
     seen.update(names)
-    modules: dict[str, tuple[str, str, str]] = json.loads(listed or "{}")
-    for name, (old_file, path, _) in modules.items():
+    modules: dict[str, tuple[str, ...]] = json.loads(listed or "{}")
+    for name, (old_file, path, *_) in modules.items():
         if not path:
             modules[name] = old_file, "", hash_of_package(name.removesuffix(".*"), old_file)
             continue
         files = [*(os.path.abspath(os.path.join(root, path)) for root in sys.path), old_file]
         file = next(filter(os.path.isfile, files), "")
         if file and (code := hash_of({"__file__": file}, True)):
-            modules[name] = file, path, code.hex()
+            modules[name] = file, path, code.hex(), meaning_of(file)
     return modules | late
 
 
@@ -264,19 +265,21 @@ def with_late(listed: str) -> str:
     return json.dumps(present(listed))
 
 
-def edited(listed: str) -> dict[str, tuple[str, str, str]]:
+def edited(listed: str, place: int) -> dict[str, tuple[str, ...]]:
+    """By the hash at that place of an entry, or else its last."""
     now = present(listed)
     return {name: now[name] for name, old in json.loads(listed or "{}").items()
-            if now[name][2] != old[2]}
+            if now[name][min(place, len(old) - 1)] != old[min(place, len(old) - 1)]}
 
 
 def has_edit(listed: str) -> bool:
-    return bool(edited(listed))
+    return bool(edited(listed, 2))
 
 
 def has_edit_in_job(of_first: str, listed: str) -> bool:
-    then = json.loads(of_first or "{}")
+    then, edits = json.loads(of_first or "{}"), edited(listed, 3)
     if then.get("machine", machine()) == machine():
-        return has_edit(listed)
-    return any(is_newer(one, then["time_s"]) for name, (file, path, _) in edited(listed).items()
-               for one in ([Path(file)] if path else files_of_package(name.removesuffix(".*"), file)))
+        return bool(edits)
+    return any(is_newer(one, then["time_s"]) for name, (file, path, *_) in edits.items()
+               for one in ([Path(file)] if path
+                           else files_of_package(name.removesuffix(".*"), file)))

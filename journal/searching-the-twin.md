@@ -112,3 +112,34 @@ So I gave such a run's twin 64 times the round-off, and ended it with the run's 
 I suspected the codec of pulling a slow change back, but its error's slope against that change was -0.013 +- 0.007. So it was luck, which a run of that kind did not need before. It is in the history, and "Take the short twin out" removes it.
 
 What stays is the order. A coda that would have to fall eight times as fast as the run has so far now comes after the twin. A run passes if either holds, so that detects as much.
+
+## Closing the chain
+
+A model of the balance gave these odds of a miss, at worst.
+
+| The real state's limit | Missed | Steps of a long balance |
+| --- | --- | --- |
+| 8 times the room, as it was | 11 to 17% | 1 |
+| Twice the room | 1 to 2% | 16 times as many |
+| Half the room | About 0.2% | 256 times as many |
+
+A bend by the fourth power left chains of four, missed in 4 to 5%. A twin for every run takes 1.5 to 3.5 times its steps. None of those was built. The last row would also let a bias of 1e-12 a step send the main job to a twin.
+
+They all read the real state's own gain, `2 g x y`, where `x` is the grown mode and `y` the one that feeds it. Both are small, and `y` by chance. **`has_no_driven_mode` adds a probe to the real state,** which brings its own `y`.
+The gains of several such draws scatter by `2 g x` times a mode's share of a probe. A bias is the same in each and drops out, and round-off only adds scatter. So draws go on until a chi-squared bound rules such a mode out at odds of 2e-3.
+To raise one mode from the noise, `g` must be larger on a larger grid. That signal falls as the root of the nodes, as round-off's scatter does, so the test gets no dearer with size.
+
+It assumes a chain of up to five. A longer one needs less `g`, but gains fast enough for the old test, apart from luck that I put at up to about 1% by hand.
+
+| `closed_chain` | Runs | Over | Missed |
+| --- | --- | --- | --- |
+| 36 times the nodes, from the seed that 0.7 missed | 60 | 9 | 0 |
+| 9 times the nodes, fresh seeds | CHAIN |
+
+Every one of those runs failed the verdict, over or not. So few runs cannot show odds of 2 in 1,000, which rest on the bound.
+
+Two mistakes cost sound runs a twin. A field at few nodes has more round-off than a probe, so it is now lowered until they have the same. And an energy in float hid the scatter, which I first counted six times too high.
+
+| `sbx-wave` by `fft` on two machines | Test steps in 0.7 | Now | Bytes sent, over 0.7's |
+| --- | --- | --- | --- |
+WAVE

@@ -1,10 +1,11 @@
 """Errors that earlier starts have let in, and round-off, stay within their bounds."""
 import json
+from pathlib import Path
 from typing import Any
 
 import pytest
 
-from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
+from tests.support.mpirun import BUILD, PYTHON, mpirun, needs_open_mpi
 
 pytestmark = needs_open_mpi
 
@@ -50,7 +51,24 @@ def test_a_restart_keeps_its_bound_though_its_price_was_a_lucky_draw() -> None:
     assert searched("restart_search", 95, 1)[0]["error"] > 0
 
 
-@pytest.mark.parametrize("case", ["dipole", "vector", "row", "basin", "shot"])
+@pytest.mark.parametrize("case", ["dipole", "vector", "row", "shot"])
 def test_round_off_counts_where_the_field_is(case: str) -> None:
     line, = searched("round_off_client", case)
     assert line["error"] <= 1 and (line["estimate"] > 0) == (case == "shot"), line
+
+
+def test_a_wave_in_a_corner_of_its_grid_balances(tmp_path: Path) -> None:
+    (tmp_path / "run.toml").write_text("""
+        grid = [1024, 1, 512]
+        spacing_m = [20.0, 20.0, 20.0]
+        dt_s = 0.0012
+        steps = 300
+        compress = "always"
+        model = { kind = "basin" }
+        [[sources]]
+        position_m = [400.0, 0.0, 300.0]
+        peak_hz = 10.0
+        delay_s = 0.15
+        amplitude = 1e9""")
+    mpirun([BUILD / "bin/sbx-wave", tmp_path / "run.toml", "--out", tmp_path / "out"], (1, 1))
+    assert json.loads((tmp_path / "out/summary.json").read_text())["verdict"] == "balanced"

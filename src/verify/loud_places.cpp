@@ -31,7 +31,7 @@ std::vector<ByPlane<double>> blank_planes(State& state) {
     const Part& part = state[array];
     const auto has_it = [&](const auto& known) { return is_on_grid(part, known.grid); };
     if (part.constant || part.indices || std::ranges::any_of(all, has_it)) continue;
-    ByPlane<double>& planes = all.emplace_back(part.grid);
+    ByPlane<double>& planes = all.emplace_back(ByPlane<double>{part.grid});
     for (int axis = 0; axis < 3; ++axis) planes.entries[axis].resize(entries_for(part.grid[axis]));
   }
   return all;
@@ -152,7 +152,7 @@ RoundOffMap RoundOffMapper::map(std::int64_t pass, const comm::Communicator& com
   for_each_pair(planes, earlier_.shares,
                 [&](double& entry, float share) { entry += earlier_.energy * share; });
   for (const auto& [grid, entries] : planes) {
-    ByPlane<float>& shares = map.shares.emplace_back(grid);
+    ByPlane<float>& shares = map.shares.emplace_back(ByPlane<float>{grid});
     for (int axis = 0; axis < 3; ++axis) {
       for (const double entry : entries[axis])
         shares.entries[axis].push_back(static_cast<float>(std::fmin(entry / map.energy, 1)));

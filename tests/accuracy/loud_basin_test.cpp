@@ -23,7 +23,7 @@ TEST(LoudBasin, ItsRoundOffFailsTheVerdict) {
   Floats ratio(kOwn, 1), modulus(kOwn, 0.25), kept(kOwn, 1);
   for (std::int64_t i = 0; rank == 0 && i < kOwn; ++i) {
     const double radius = std::hypot(i / kSide - kMiddle / kSide, i % kSide - kMiddle % kSide);
-    if (radius < 1.5) ratio[i] = 1.1832F;
+    if (radius < 1.5) ratio[i] = static_cast<float>(std::sqrt(1.4));
     if (radius < 1.5) modulus[i] = 0.075F;
     if (radius >= 3.5 && radius < 16) kept[i] = 0.8F;
   }

@@ -39,7 +39,7 @@ const std::pair<const char*, std::uint64_t> kGolden[] = {
     {"1_pair_three_layers", 0xbb9be5280f85241e},  {"1_pair_exact", 0xf534aaa1b2f680a6},
     {"1_pair_exact_float64", 0x3627807689560566}, {"1_absolute", 0x5f910968c05f5ab6},
     {"1_gradient_plane", 0xc51f79ba025181de},     {"1_l2_fading", 0x61eda5466e5ed458},
-    {"1_relative", 0x1466e13bbba879c1},
+    {"1_relative", 0x1466e13bbba879c1},           {"3_pair_dithered", 0xcd899dfddb358f7e},
 };
 
 TEST(Format, GoldenStreamsDecodeToTheSameBitsOnEveryTarget) {

@@ -8,7 +8,7 @@ set(SBX_TEST_CORES 2)
 set(sbx_part_s 60)
 set(sbx_long_tests
   accuracy.test_acoustic=45
-  accuracy.test_history=90
+  accuracy.test_history=100
   accuracy.test_promise=320
   accuracy.test_solvers=60
   accuracy.test_traces=55

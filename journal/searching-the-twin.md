@@ -134,7 +134,7 @@ It assumes a chain of up to five. A longer one needs less `g`, but gains fast en
 | `closed_chain` | Runs | Over | Missed |
 | --- | --- | --- | --- |
 | 36 times the nodes, from the seed that 0.7 missed | 60 | 9 | 0 |
-| 9 times the nodes, fresh seeds | CHAIN |
+| 9 times the nodes, fresh seeds | 354 | 52 | 0 |
 
 Every one of those runs failed the verdict, over or not. So few runs cannot show odds of 2 in 1,000, which rest on the bound.
 
@@ -142,4 +142,8 @@ Two mistakes cost sound runs a twin. A field at few nodes has more round-off tha
 
 | `sbx-wave` by `fft` on two machines | Test steps in 0.7 | Now | Bytes sent, over 0.7's |
 | --- | --- | --- | --- |
-WAVE
+| A closed box, 64 x 64 x 16, 50,000 steps | 2,610 | 4,886 | 1.0005 |
+| A closed box, 96 x 96 x 32, 2,000 steps | 369 | 418 | 1.000 when measured alone, and 1.04 with the release's other fixes |
+| A sponge, 96 x 96 x 64, 2,000 steps | 283 | 288 | 1.001 |
+
+Each is one run, on a loaded host, so it gives no times. The first row is the worst case: a long run on a small grid, where the old balance was long too. By the formula, 6,300^3 nodes need about 250 more steps. That was not measured.

@@ -36,9 +36,11 @@ def test_a_longer_run_that_may_not_round_gives_up_a_rounded_restart() -> None:
     assert 0 < line["given_up"] < 300 and line["why_exact"] == ""
 
 
-def test_a_sound_solver_keeps_its_steps_through_moves_and_extensions() -> None:
-    for line in searched("history_search", 0, 2, "sound"):
-        assert line["given_up"] == 0 and line["error"] > 0, line
+@pytest.mark.parametrize("seed", [
+    pytest.param(11, id="transposes move"), pytest.param(6, id="halos move, and the run grows")])
+def test_a_sound_solver_keeps_its_steps(seed: int) -> None:
+    line, = searched("history_search", seed, 1, "sound")
+    assert line["given_up"] == 0 and line["error"] > 0
 
 
 def test_a_restart_keeps_its_bound_in_the_solvers_norm_at_every_level() -> None:

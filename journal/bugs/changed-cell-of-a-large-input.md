@@ -6,6 +6,6 @@ Scripts: `changed_cell_of_a_large_model_is_missed`, found by a model tester. Ano
 
 **Cause.** An input had 16 sums at any size.
 
-**Fix.** [A large one has sums for each tile](../changes-at-any-size.md#inputs), in which a fill value counts as the largest other value.
+**Fix.** [A large one has sums for each tile](../changes-at-any-size.md#inputs), in which a fill value counts as twice the largest other value.
 
 **Tests.** `test_a_cell_of_a_large_input_shows` and `test_so_does_one_beside_fill_values_and_on_other_boxes`.

@@ -34,7 +34,7 @@ struct Magnitudes {
   static constexpr double kLeastFill = 1e15;
 
   double top = 0;
-  double largest = 0;  ///< Without such a value.
+  double largest = 0;  ///< With such a value at twice the next, so that its places still count.
 
   /// `for_each(work)` gives this rank's values. Collective.
   template <class ForEach>
@@ -50,9 +50,8 @@ struct Magnitudes {
     };
     top = largest_under(HUGE_VAL);
     const double next = largest_under((1 - 0x1p-16) * top);
-    largest = next > 0 && top > kLeastFill && top > kFillOverData * next ? next : top;
+    largest = next > 0 && top > kLeastFill && top > kFillOverData * next ? 2 * next : top;
   }
-  /// A fill value counts as the largest other one.
   [[nodiscard]] double clamp(double value) const {
     return without_marker(std::fmax(std::fmin(value, largest), -largest));
   }

@@ -154,15 +154,14 @@ def test_sources_that_begin_in_turn_take_few_test_steps(tmp_path: Path) -> None:
 
 # Strings with a site of 64 nodes, which takes that `term` in each step.
 SITE = GRID.replace("SHAPE", "1024, 1, 1024") + """
-    def solve(run, rows, where, last, term, kind="f4", first=0):
-        w = np.full(where[1][1], first, kind)
-        site, hidden = w[4:4 + (rows.start == 0), 0, 10:74], np.zeros(1, kind)
+    def solve(run, rows, where, last, term):
+        w = np.zeros(where[1][1], "f4")
+        site = w[4:4 + (rows.start == 0), 0, 10:74]
         def advance(amplitudes):
             w[...] = np.roll(w, 1, 2)
             w[4:4 + (rows.start == 0), 0, 0] += amplitudes[0]
-            site[...] -= term(site, hidden)
+            site[...] -= term(site)
         run.protect_field("w", w, *where)
-        first and run.no_inputs()
         run.solve(advance=advance, sources=lambda n: [1.0 if n < 9 else 1e-5], last_step=last,
                   energy=lambda: float(np.sum(w * w, dtype=float)))"""
 
@@ -170,18 +169,24 @@ SITE = GRID.replace("SHAPE", "1024, 1, 1024") + """
 def test_a_small_site_that_is_not_linear_shows(tmp_path: Path) -> None:
     check(SITE + """
     for most in 1e-6, 1e3:
-        term = lambda site, _: np.clip(4e-4 * site, -most, most)
+        term = lambda site: np.clip(4e-4 * site, -most, most)
         assert not start(solve, f"bent{most}", 40, term)
         assert "is not linear" in start(solve, f"bent{most}", 41, term)
     for last in 40, 41:
-        assert not start(solve, "linear", last, lambda site, _: 4e-4 * site)""", tmp_path)
+        assert not start(solve, "linear", last, lambda site: 4e-4 * site)""", tmp_path)
 
 
 def test_state_that_is_not_protected_shows_in_a_few_nodes(tmp_path: Path) -> None:
-    check(SITE + """
-    def rotor(site, speed):
-        speed += 1e-4
-        return speed * site * site
-    assert "gave two results" in start(solve, "rotor", 40, rotor, "f8", 1)
-    shaky = lambda site, _: (1e-3 + 1e-7 * np.random.random()) * site * site
-    assert not start(solve, "shaky", 40, shaky, "f8", 1)""", tmp_path)
+    check(GRID.replace("SHAPE", "512, 1, 512") + """
+    def solve(run, rows, where, last, pace, shake):
+        w, rotor = np.ones(where[1][1]), np.zeros(1)
+        disc = w[4:4 + 3 * (rows.start == 0), 0, 8]
+        def advance(amplitudes):
+            w[...] -= 0.25 * (w * w - np.roll(w * w, 1, 2))
+            rotor[...] += pace * (disc.sum() / 3 - rotor)
+            disc[...] -= 0.05 * rotor + shake * np.random.random()
+        run.protect_field("w", w, *where)
+        run.no_inputs()
+        run.solve(advance=advance, energy=lambda: float(np.sum(w * w)), last_step=last)
+    assert "gave two results" in start(solve, "rotor", 80, 0.01, 0)
+    assert not start(solve, "shaky", 80, 0, 1e-12)""", tmp_path)

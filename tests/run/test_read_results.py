@@ -60,6 +60,7 @@ def test_an_array_that_was_read_may_be_kept_again_only_with_its_values(tmp_path:
 def test_a_fill_value_hides_no_change(tmp_path: Path) -> None:
     for gain, code in (1, 0), (2, 64), (1, 0):
         start(STACK, tmp_path, "a", f"np.where(nodes == 5, 1e20, {gain} * u)", code=code)
+    start(STACK, tmp_path, "a", "np.where(nodes == 6, 1e20, u)", code=64)
 
 
 def test_another_program_may_keep_the_same_values_again(tmp_path: Path) -> None:

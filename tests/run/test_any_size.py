@@ -184,7 +184,7 @@ def test_state_that_is_not_protected_shows_in_a_few_nodes(tmp_path: Path) -> Non
         def advance(amplitudes):
             w[...] -= 0.25 * (w * w - np.roll(w * w, 1, 2))
             rotor[...] += pace * (disc.sum() / 3 - rotor)
-            disc[...] -= 0.05 * rotor + shake * np.random.random()
+            disc[...] -= 0.05 * rotor + shake * np.random.random() * disc
         run.protect_field("w", w, *where)
         run.no_inputs()
         run.solve(advance=advance, energy=lambda: float(np.sum(w * w)), last_step=last)

@@ -104,4 +104,5 @@ def test_so_is_a_whole_or_a_part_of_what_was_protected(tmp_path: Path) -> None:
         for body in "y = y + 1", "y = y + first.max()":
             assert "bound its name" in refusal(start, whole, view, body), (whole, body)
         for body in "y += 1", "old = y; y = y + 1; old[...] = y; y = old", "y = y + 0":
-            start(whole, view, body)""", tmp_path)
+            start(whole, view, body)
+    start("first[0, 1:-1]", "first[0]", "y = first[0, 1:-1]\\n y = y + 1")""", tmp_path)

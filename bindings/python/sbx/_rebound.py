@@ -187,7 +187,8 @@ class Watch:
             if end.nbytes >= array.nbytes:
                 return "whole"
             is_interior = not item.is_sum and end.ndim == array.ndim and 4 * end.size > array.size
-            return "part" * (is_interior and any(bound.get(_names.word_of(path), [])))
+            lines = bound.get(_names.word_of(path), [])
+            return "part" * (is_interior and any(lines) and lines.count(False) < 2)
 
         # The loop may keep its names of one kind, and move those of another.
         for item, kind in itertools.product(self.items, ("itself", "whole", "part")):

@@ -15,7 +15,7 @@ A run that sees something goes back, and compares. One function takes the earlie
 | --- | --- |
 | The same size in the same steps: to 1e-5 if exact, and 1e-3 at round-off | The next try reads the energy at the same two steps, and ends its sums there. A restart's noise depends only on its checkpoint, so even a chaotic solver repeats |
 | On another machine, if the jump lies on one rank | Two blames drain the machine. With no spare, `sbx node` swaps its ranks with another's |
-| For a solver with random numbers: a fourth time, in the very same step, and not in one value | A retry reads each step of the jump, and compares the state with a copy from the step before |
+| For a solver with random numbers: a fourth time and not in one value, either in the very same step or shared by the ranks again | A retry reads each step of the jump, and compares the state with a copy from the step before |
 | For an energy that is not finite: the same step, and the same sum of the state's squares | The ranks wait for each reading in those steps |
 
 Lossy steps are given up on less, since nothing is kept: the same size to 1%, or a fourth like jump. The exact pass is still summed.

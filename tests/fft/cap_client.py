@@ -16,15 +16,18 @@ from mpi4py import MPI
 import sbx
 
 comm, folder, way = MPI.COMM_WORLD, Path(sys.argv[1]), sys.argv[2]
-GRID = {"star": (48, 16, 16), "thin": (4, 32, 32), "rough": (16, 16, 16)}.get(way, (8, 32, 12))
-STEPS, C2, PLANES = 150, 0.004, GRID[0] // 2
-BOX = (comm.rank * PLANES, 0, 0), (PLANES, *GRID[1:])
+GRID = {"star": (48, 16, 16), "thin": (4, 32, 32), "rough": (16, 16, 16), "flat": (8, 32, 12),
+        "flat by edges": (12, 32, 12), "reshaped": (16, 16, 32)}[way]
+STEPS, C2, AXIS = 150, 0.004, 2 if way == "reshaped" else 0
+BOX: Any = [0, 0, 0], list(GRID)
+BOX[1][AXIS] //= 2
+BOX[0][AXIS] = comm.rank * BOX[1][AXIS]
 os.environ.update(SBX_HISTORY=str(folder), SBX_HISTORY_VALUES="1")
 x, y, z = np.ix_(*(2 * np.pi * np.arange(n) / n for n in GRID))
 pattern = np.sin(x + 1) * np.cos(8 * y) * np.cos(3 * z)
 K = np.ix_(*(2 * np.pi * np.fft.fftfreq(n, 1) for n in GRID))
 K2: Any = sum(k**2 for k in K)
-source = np.split(pattern, 2)[comm.rank].astype("f4")
+source = np.split(pattern, 2, AXIS)[comm.rank].astype("f4")
 u, v, force = np.zeros((3, *BOX[1]), "f4")
 calls: list[tuple[bytes, int, int]] = []
 real: list[tuple[int, int]] = []
@@ -54,7 +57,7 @@ def after_step(n: int) -> None:
 
 laplacian: Any
 with sbx.exit_on_error(), sbx.Run(comm, steps=STEPS, compress="always", progress=False) as run:
-    if way == "flat":
+    if way.startswith("flat"):
         terms = [sbx.Term(axis, "second") for axis in range(3)]
         laplacian = run.plan_derivatives("f4", GRID, (1, 1, 1), BOX, terms)
     elif way == "rough":
@@ -75,7 +78,7 @@ blocks = {tuple(line[key] for key in ("plan", "sequence", "sender", "chunk", "ev
           (np.frombuffer(data, "f4", np.prod(line["extent"]), line["offset"]).astype(float),
            line["coding"] == "lossy")
           for line in lines
-          if line["event"] in ("sent", "delivered") and line["extent"][0] == PLANES
+          if line["event"] in ("sent", "delivered") and line["extent"][0] == BOX[1][0] // (1 + AXIS // 2)
           and (line["plan"], line["sequence"]) not in unused}
 blocks = {key: block for part in comm.allgather(blocks) for key, block in part.items()}
 exchanges = defaultdict(list)
@@ -89,7 +92,7 @@ right, speed = np.zeros((2, *GRID))
 for n in range(STEPS):
     speed += C2 * np.fft.ifftn(-K2 * np.fft.fftn(right)).real + (n == 3) * pattern
     right += speed
-off = comm.allreduce(np.sum((v - np.split(speed, 2)[comm.rank])**2)) / np.sum(pattern**2)
+off = comm.allreduce(np.sum((v - np.split(speed, 2, AXIS)[comm.rank])**2)) / np.sum(pattern**2)
 if comm.rank == 0:
     print(json.dumps({
         "worst": max(t[:, 0].max() * t[:, 2].sum() / t[:, 1].sum() for t in tables)**0.5,

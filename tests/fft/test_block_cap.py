@@ -87,7 +87,7 @@ def test_the_cap_holds_in_space_for_a_field_that_is_uniform_along_z(
 
 
 @needs_open_mpi
-@pytest.mark.parametrize("way", ["star", "thin", "rough", "flat"])
+@pytest.mark.parametrize("way", ["star", "thin", "rough", "flat", "flat by edges", "reshaped"])
 def test_the_cap_holds_on_every_way_from_the_first_step(tmp_path: Path, way: str) -> None:
     found = json.loads(mpirun([PYTHON, Path(__file__).with_name("cap_client.py"), tmp_path, way],
                               (1, 1)).stdout)

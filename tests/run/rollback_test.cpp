@@ -173,6 +173,14 @@ TEST_P(Unsummed, ASolverWhoseJumpIsRandomAndOnOneRankFinishes) {
   EXPECT_THAT(codes, ElementsAre(70, 70, 70, 0));
 }
 
+TEST(AtRoundOff, AGentleJumpAtARandomStepFinishes) {
+  Starts run({Compress::round_off, Water::damped});
+  std::vector<int> codes;
+  for (const int start : {0, 1, 2, 3})
+    codes.push_back(run.next({scaling(240 + start, 1.01F + 0.002F * static_cast<float>(start))}));
+  EXPECT_THAT(codes, ElementsAre(70, 70, 70, 0));
+}
+
 TEST(AtRoundOff, AnEnergyThatHasDoubledByItselfIsStillWatched) {
   Starts run({Compress::round_off, Water::closed});
   EXPECT_EQ(run.next({scaling(170, 1.7F), striking(240, 1000)}), 70);

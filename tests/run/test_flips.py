@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from tests.launch.nodes import PATIENCE_S, SBX
-from tests.support.mpirun import BUILD, PYTHON, mpirun, needs_open_mpi, run
+from tests.support.mpirun import BUILD, MPIEXEC, PYTHON, mpirun, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
 PROGRAM = """if True:
@@ -142,3 +142,32 @@ def test_a_jump_that_follows_its_rank_is_the_solvers_own(tmp_path: Path) -> None
     job = run([SBX, "run", "--machines", "2", "--ranks", "2", "--store", tmp_path / "stores", "--",
                PYTHON, "-c", own, tmp_path / "out", "round_off", "8"])
     assert "the solver does that itself" in job.stderr
+
+
+def test_a_machine_whose_two_ranks_have_a_stuck_bit_is_drained(tmp_path: Path) -> None:
+    both = STUCK.replace("comm.rank == 1", "comm.rank > 1")
+    both = both.replace("comm.rank > 1 and not sick", "comm.rank == 2 and not sick")
+    job = run([SBX, "run", "--machines", "2", "--spares", "1", "--ranks", "4", "--store",
+               tmp_path / "stores", "--", PYTHON, "-c", both, tmp_path / "out", "round_off", "8"])
+    assert " on 2 machines, without " in job.stderr
+
+
+def supervise(folder: Path, roll: Path) -> "subprocess.CompletedProcess[str]":
+    """Rank 1 has that path for its launcher's files, as on another host."""
+    script = f'test $OMPI_COMM_WORLD_RANK = 0 || export SBX_JOB_ROLL={roll}; ' \
+             'SBX_MACHINE=m$OMPI_COMM_WORLD_RANK exec "$@"'
+    return run([SBX, "supervise", "--", MPIEXEC, "-n", "2", "sh", "-c", script, "sh", PYTHON, "-c",
+                PROGRAM, folder / "out", "once"])
+
+
+def test_a_supervisor_hears_of_a_flip_on_another_host(tmp_path: Path) -> None:
+    assert "restarts 1" in supervise(tmp_path, Path("/no/roll")).stdout
+
+
+def test_no_note_goes_into_a_folder_that_others_can_write(tmp_path: Path) -> None:
+    (tmp_path / "open").mkdir()
+    (tmp_path / "open").chmod(0o777)
+    seen = tmp_path / "open/roll"
+    before = seen.parent.stat().st_mtime_ns
+    assert "restarts 1" in supervise(tmp_path, seen).stdout
+    assert seen.parent.stat().st_mtime_ns == before

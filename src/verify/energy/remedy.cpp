@@ -47,6 +47,7 @@ bool has_come_again(const Situation& situation, const Sighting& now) {
   bool has_moved = false;
   bool has_same = false;
   bool has_same_step = false;
+  bool is_broad_again = false;
   bool are_all_alike = true;
   for (const Sighting& then : situation.earlier) {
     if (!is_jump(then) || !overlap(then, now)) continue;
@@ -56,6 +57,7 @@ bool has_come_again(const Situation& situation, const Sighting& now) {
                  then.spread == now.spread;
     has_same |= is_same(then, now, situation.fidelity);
     has_same_step |= now.step > 0 && then.step == now.step;
+    is_broad_again |= now.spread == Spread::many_values && then.spread == now.spread;
     are_all_alike &= is_alike(then, now, 0.5);
   }
   const bool is_last_try = tries >= kMostTries;
@@ -71,7 +73,7 @@ bool has_come_again(const Situation& situation, const Sighting& now) {
   // Restarts all round alike. Passes in one process do not, and chaos parts them.
   const bool may_part =
       situation.fidelity == Fidelity::round_off && situation.way_back == WayBack::no_checkpoint;
-  return now.spread == Spread::many_values || has_same_step || (may_part && are_all_alike);
+  return is_broad_again || has_same_step || (may_part && are_all_alike);
 }
 
 /// Whether any jump that the solver has made itself `is_like` this one. One that has changed many

@@ -7,12 +7,13 @@
 #include <bit>
 #include <fstream>
 #include <set>
+#include <sstream>
 #include <string>
 
 #include "base/checksum.hpp"
-#include "base/environment.hpp"
 #include "checkpoint/host/environment.hpp"
-#include "pulse/page.hpp"
+#include "pulse/job_notes.hpp"
+#include "pulse/pulse.hpp"
 
 namespace sbx::run {
 namespace {
@@ -47,13 +48,28 @@ std::uint64_t digest_of(const std::string& text) {
   return base::checksum(std::as_bytes(std::span(text)));
 }
 
+std::string as_job_note(const Words& words, std::uint64_t key) {
+  const auto [first, second, third, fourth] = std::bit_cast<std::array<std::uint64_t, 4>>(words);
+  return fmt::format("{:x}:{:x}:{:x}:{:x}:{:x}", first, second, third, fourth,
+                     static_cast<std::uint32_t>(checksum_of(words, key)));
+}
+
+/// Anything, if it is a note of another kind.
+Words words_in(const std::string& job_note) {
+  std::istringstream in(job_note);
+  std::array<std::uint64_t, 4> words{};
+  for (std::uint64_t& word : words) (in >> std::hex >> word).ignore();
+  return std::bit_cast<Words>(words);
+}
+
 }  // namespace
 
 SetbackNotes::SetbackNotes(const comm::Communicator& comm, const CheckpointOptions& options)
-    : comm_(&comm), key_(digest_of(checkpoint::fingerprint_of(options))) {
-  if (comm.rank() == 0 && !options.folder.empty()) files_.push_back(options.folder / kFileName);
-  if (const auto roll = base::environment_text(pulse::kRollVariable); !roll.empty())
-    files_.emplace_back(fmt::format("{}{}-{:x}", roll, kFileName, digest_of(options.folder)));
+    : comm_(&comm),
+      key_(digest_of(checkpoint::fingerprint_of(options))),
+      folder_key_(digest_of(options.folder)),
+      suffix_(fmt::format("{}-{:x}", kFileName, folder_key_)) {
+  if (comm.rank() == 0 && !options.folder.empty()) in_folder_ = options.folder / kFileName;
 }
 
 bool SetbackNotes::add(const Sighting& sighting) const {
@@ -63,21 +79,30 @@ bool SetbackNotes::add(const Sighting& sighting) const {
           kMachine.put(sighting.machine) | kStart.put(start_) | kStepAfterFirst.put(offset),
       sighting.first_step, sighting.last_step, std::bit_cast<std::int64_t>(sighting.size)};
   const Note note{words, checksum_of(words, key_)};
-  bool is_written = false;
-  for (const auto& path : files_) {
+  const auto append = [&](const std::filesystem::path& path) {
     std::ofstream file(path, std::ios::binary | std::ios::app);
-    is_written |= file.write(reinterpret_cast<const char*>(&note), sizeof note).flush().good();
-  }
-  return is_written;
+    return file.write(reinterpret_cast<const char*>(&note), sizeof note).flush().good();
+  };
+  const bool is_in_folder = append(in_folder_);
+  if (append(pulse::job_file(suffix_).get())) return true;
+  // A supervisor has no folder on its other hosts.
+  if (!pulse::is_supervised_rank()) return is_in_folder;
+  pulse::leave_job_note(as_job_note(words, key_ ^ folder_key_));
+  return true;
 }
 
 std::vector<Sighting> SetbackNotes::read() {
   std::set<Words> own;
-  for (const auto& path : files_) {
+  const auto on_machine = pulse::job_file(suffix_);
+  for (const auto& path : {in_folder_, on_machine.get()}) {
     std::ifstream file(path, std::ios::binary);
     for (Note note; file.read(reinterpret_cast<char*>(&note), sizeof note);) {
       if (note.checksum == checksum_of(note.words, key_)) own.insert(note.words);
     }
+  }
+  for (const std::string& note : pulse::job_notes()) {
+    if (const Words words = words_in(note); note == as_job_note(words, key_ ^ folder_key_))
+      own.insert(words);
   }
   // The first rank that has any left hands them to all.
   std::vector<Sighting> all;
@@ -105,7 +130,8 @@ std::vector<Sighting> SetbackNotes::read() {
 
 void SetbackNotes::remove() const {
   std::error_code ignored;
-  for (const auto& path : files_) std::filesystem::remove(path, ignored);
+  std::filesystem::remove(in_folder_, ignored);
+  std::filesystem::remove(pulse::job_file(suffix_).get(), ignored);
 }
 
 }  // namespace sbx::run

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string>
 #include <vector>
 
 #include "comm/communicator.hpp"
@@ -28,8 +29,10 @@ class SetbackNotes {
  private:
   const comm::Communicator* comm_;
   std::uint64_t key_;  ///< Of the run's fingerprint.
-  std::vector<std::filesystem::path> files_;
-  std::int64_t start_ = 1;  ///< Higher than that of every note so far.
+  std::uint64_t folder_key_;
+  std::string suffix_;               ///< Of the launcher's file.
+  std::filesystem::path in_folder_;  ///< Only on rank 0.
+  std::int64_t start_ = 1;           ///< Higher than that of every note so far.
 };
 
 }  // namespace sbx::run

@@ -22,6 +22,7 @@ STEPS, C2, AXIS = 150, 0.004, 2 if way == "reshaped" else 0
 BOX: Any = [0, 0, 0], list(GRID)
 BOX[1][AXIS] //= 2
 BOX[0][AXIS] = comm.rank * BOX[1][AXIS]
+PLANES = GRID[0] // 2
 os.environ.update(SBX_HISTORY=str(folder), SBX_HISTORY_VALUES="1")
 x, y, z = np.ix_(*(2 * np.pi * np.arange(n) / n for n in GRID))
 pattern = np.sin(x + 1) * np.cos(8 * y) * np.cos(3 * z)
@@ -78,7 +79,7 @@ blocks = {tuple(line[key] for key in ("plan", "sequence", "sender", "chunk", "ev
           (np.frombuffer(data, "f4", np.prod(line["extent"]), line["offset"]).astype(float),
            line["coding"] == "lossy")
           for line in lines
-          if line["event"] in ("sent", "delivered") and line["extent"][0] == BOX[1][0] // (1 + AXIS // 2)
+          if line["event"] in ("sent", "delivered") and line["extent"][0] == PLANES
           and (line["plan"], line["sequence"]) not in unused}
 blocks = {key: block for part in comm.allgather(blocks) for key, block in part.items()}
 exchanges = defaultdict(list)

@@ -1,7 +1,7 @@
 # For rattler-build: rattler-build build --recipe packaging/conda/recipe.yaml
 package:
   name: sbx
-  version: 0.7.0
+  version: 0.8.0
 
 source:
   path: ../..

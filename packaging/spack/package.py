@@ -8,7 +8,7 @@ class Sbx(CMakePackage):  # type: ignore[misc]
     """Compressed all-to-all exchanges and checkpoints for MPI, under one tolerance."""
 
     has_code = False
-    version("0.7.0")
+    version("0.8.0")
 
     variant("programs", default=True, description="The sbx command and the solvers")
     variant("fortran", default=True, description="The Fortran module")

@@ -21,7 +21,7 @@ The lift `k` took three tries.
 
 1. At 100, it took a positive density below 0, and a solver that traps died at its first save. It is now at most 32, and no more than keeps the sign of an array that has one sign.
 2. With a lift near 1, an energy in float reads only noise. I told such an energy by its bits, but one that is summed in float and then scaled looks like a double. A restart added 1.85 bounds.
-3. Every reading is now taken to hide two float epsilons. Where the lift is held down, the save gets finer until it is not. That script's restarts add a tenth of their bound, so they pay 3 bits a value.
+3. Every reading is now taken to hide two float epsilons. Where the lift is held down, the save gets finer until it is not.
 
 A try costs a round trip of the codec and three energies. A prototype measured 12% more bytes sent by `sbx-wave` at `round_off`, saving every 100 steps.
 A tester's atmosphere has checkpoints 4 to 6 times as large as in 0.7, which held its error against the background.

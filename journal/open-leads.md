@@ -40,3 +40,29 @@ Models that tested or mended 0.4 and 0.5 read these in the code, or saw them onc
 
 - `disk_under_the_waiting_state/hung` failed with seed 11 by `"fft"`, since the restart never read a waiting state from that disk, and so the fault did not strike. The state probably waited in memory. The scenario is unchanged.
 - Exact exchanges among 128 machines can flood shallow queues, and take ten times what their bytes need. See [rehearsal.md](rehearsal.md).
+
+## From the fixes of 0.8
+
+Models that made or tested those fixes read these in the code. None has a script.
+
+**May give a wrong answer**
+- A `WavePair` with a few very heavy nodes can get a lucky price, in about 1 draw of 25, and its saves are then not read.
+- Chains of six or more modes rely on the old balance. The twin dilutes loud round-off with over about 32 scattered sources in 2D, or 6 in 3D, and does not see an oblique plane wave's. A store of 0.7 has no map of its earlier loud places.
+- A run's first step is not judged for a flip. At `round_off`, nor are the steps since the last report, if a kill follows a save that only `save_next` asked for.
+- Two lossy jobs with jumps of their own ended 0.1 and 0.24 off. Their client's hidden flag is the likely cause, but that was not settled.
+- Frames that are replaced in `before_steps`, teams' kept arrays and recompiled extensions were not tried against the new comparisons.
+- If no rank runs beside `mpirun`, none gets a value that the supervised script has given an `SBX_` variable. The preload library may read its own before the ranks share them.
+
+**May lose data**
+- A job with under three quarters of a shot's machines gives it only two copies. `sbx verify` does not judge an anchor's copies, or racks after shedding.
+- A replaced disk that fails again between two shots may not be tended.
+- A job that shares a few machines with another's finished shot copies all of it, and rewrites its roster.
+- Two machines with no shared mount may each mend an archive of their own, and give 0.
+- `is_gone` takes ESTALE for absence, so a stale store can look empty.
+- A purge by age takes the archive's pieces of step 0, which later checkpoints need.
+
+**At the limits**
+- A manifest allows about 3,000 kept arrays at 4,096 ranks. A run's id has 32 bits, so 1.2% of surveys of 10,000 shots have two alike.
+- An archive is one folder, which each machine lists at a stop. `renew_gather` takes 120 million reads for 100,000 long traces.
+- Over 256 doubts about archives are tested under `sbx node`, but not under plain `mpirun`.
+- A launcher inside a supervised script takes a new start time at each restart.

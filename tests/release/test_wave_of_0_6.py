@@ -32,8 +32,8 @@ def test_many_sources_keep_their_form_only_in_the_run_that_began_with_it(old: Pa
 
 
 def test_a_survey_names_that_form_in_a_shot_that_it_skips(tmp_path: Path) -> None:
-    """That release finished the one shot of survey.tar.xz."""
-    shutil.unpack_archive(HERE / "survey.tar.xz", tmp_path)
+    """That release finished the one shot of one_shot.tar.xz."""
+    shutil.unpack_archive(HERE / "one_shot.tar.xz", tmp_path)
     for is_renamed in False, True:
         for _ in range(2):  # The first gives the unpacked files their receipts.
             said = run([BUILD / "bin/sbx-wave", tmp_path / "run.toml", "--out", tmp_path / "out"])

@@ -81,4 +81,5 @@ These are `sbx-wave` on two machines for 1,200 steps, each run once.
 | 4, on a flat grid | `transposes` | 4.1e-3, 1.5e-4 | 7.7, 5.3 |
 
 Such a use also takes one pass over what it sends, and waits for one sum. A standing wave had about one use in 35 taken again. The time was not measured.
-These blocks go by the rms of what their exchange sends. Spectra, and the modes of thicker blocks, have only their declared bounds.
+These blocks go by the rms of what their exchange sends. Spectra, and the modes of blocks of 12 planes or more, have only their declared bounds.
+In `double` such a block may still have a mode for each plane. Capping those took the gain of moving hubs in `blocks_test` under a tenth.

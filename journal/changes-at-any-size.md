@@ -15,7 +15,7 @@ The figures in the last column are by formula.
 
 ## Sources
 
-0.7 took a test step for each step in which sources begin, so that those yet to come could still be edited. For 5,000 that was 5,071 steps in the first job and 5,052 in the next. It is now 168 and 132.
+0.7 took a test step for each step in which sources begin, so that those yet to come could still be edited. For 5,000 that was 5,071 steps in the first job and 5,052 in the next. It is now 170 and 134.
 
 | Option | Outcome |
 | --- | --- |
@@ -26,6 +26,8 @@ The figures in the last column are by formula.
 
 The store says which source is in which group, so round-off cannot move one to another. A group whose sources differ in strength is fired again with all equal.
 If a group differs that has only begun, sbx cannot tell which part did. It refuses, and names `SBX_ACCEPT_CHANGED_INPUTS`.
+
+A step may scale a source until its group's sum hides it. To find those, all sources are fired twice, the second time each by a factor of its own. At a node over 1e-3 of the loudest, the ratio of the two results names the source that is heard there. The first 64 onsets with a source that no node names are groups of their own, which needs no change of format. A list in groups pays two test steps, one for each such onset, and up to 64 for sources that share an onset. Each rank notes up to 2^20 nodes of each array meanwhile, at 16 bytes each.
 
 Sums of each source's amplitudes could have been carried in every checkpoint, as for a run with no test steps. That is 16 bytes a source through rank 0 in each save. They are kept once, over all steps, and are read only on suspicion.
 
@@ -54,6 +56,6 @@ The test for state that is not protected compares two results value by value, un
 ## What is left
 
 - A `step(n)` has tiles for only 16 steps, so a faint source that fires in none of them is held to 1e-5 of all the others' norm.
-- In a group of several onsets, a source under 1e-5 of the loudest shows only if it is among the first 64.
+- In a group of several onsets, a source under 1e-5 of the loudest shows only if it is among the first 64, or its onset is among the 64 that stay apart. Sources that overlap can use those up.
 - A small pulse on a steep background is within a tenth of the tolerance, and passes.
 - A finished store of 0.7 has no tiles of its inputs or sources, and gains them only with its next step.

@@ -9,3 +9,7 @@ Scripts: `staggered_sources_take_a_test_step_each`, found by a model tester. Ano
 **Fix.** [Many onsets are fired in 16 groups.](../changes-at-any-size.md#sources)
 
 **Test.** `test_sources_that_begin_in_turn_take_few_test_steps`.
+
+**What the groups lost.** A model tester showed with `faint_source_among_many_onsets_moves_unseen` that, among 200 onsets, a source which the step scales by 1e-7 could move unseen. 0.7 had refused that. The group's sum hid it, and the first groups had used up the 64 steps for single sources. Now [an onset with such a source stays out of its group](../changes-at-any-size.md#sources), and the first 64 sources that share an onset are fired alone again. `test_a_very_faint_source_among_many_onsets_shows` holds both.
+
+**Still open.** Only 64 onsets stay apart, and sources that share all their nodes use those places too. A very faint source after them can move unseen, as `faint_source_after_overlapping_ones_moves_unseen` shows. `later_source_among_many_onsets_is_refused` shows the refusal in a longer list. Both pass on 0.7.

@@ -28,9 +28,69 @@ std::vector<double> weights_of_sources(std::size_t count) {
   return weights;
 }
 
+/// The first onsets at which a source begins that may be too faint to show in a group's sum.
+// The step may scale any source. So all are fired twice, the second time each by a factor of its
+// own, and the ratio at a loud node names the source that is heard there.
+std::set<std::int64_t> onsets_of_unheard(const LocalSteps& steps,
+                                         std::span<const std::uint8_t> scales,
+                                         std::span<const std::int64_t> onsets) {
+  constexpr double kLoud = 1e-3;
+  constexpr std::size_t kMostNodes = 1 << 20;
+  constexpr std::size_t kMostOnsets = 64;
+  Trial& trial = steps.trial();
+  State& state = trial.state();
+  const auto count = static_cast<double>(onsets.size());
+  const auto fire = [&](double slope) {
+    std::vector<double> amplitudes(onsets.size());
+    for (std::size_t i = 0; i < onsets.size(); ++i) {
+      if (onsets[i] == kNever) continue;
+      amplitudes[i] = weight_of_source(i) * std::max(unit_of_scale(scales[i]), kLeastUnit) *
+                      (1 + slope * static_cast<double>(i + 1));
+    }
+    trial.from_rest([&] { trial.advance(amplitudes); });
+  };
+
+  fire(0);
+  const auto sizes = steps.sizes();
+  double loudest = 0;
+  for (std::size_t array = 0; const double largest : state.largest()) {
+    if (const double size = sizes[array++]; size > 0) loudest = std::max(loudest, largest / size);
+  }
+  std::vector<std::vector<std::pair<std::size_t, double>>> loud_nodes(state.size());
+  state.for_each([&](auto values, std::size_t array) {
+    const double least = kLoud * loudest * sizes[array];
+    auto& nodes = loud_nodes[array];
+    for (std::size_t i = 0; least > 0 && i < values.size() && nodes.size() < kMostNodes; ++i) {
+      if (std::abs(values[i]) > least) nodes.emplace_back(i, values[i]);
+    }
+  });
+
+  fire(1 / count);
+  std::vector<std::uint64_t> heard(onsets.size() / 64 + 1);
+  const double round_off = 8 * trial.subject().precision * count;
+  state.for_each([&](auto values, std::size_t array) {
+    for (const auto& [node, before] : loud_nodes[array]) {
+      const double name = (values[node] / before - 1) * count - 1;
+      if (!(name > -0.5 && name < count - 0.5)) continue;
+      const auto i = static_cast<std::size_t>(std::lround(name));
+      if (std::abs(name - static_cast<double>(i)) <= round_off)
+        heard[i / 64] |= std::uint64_t{1} << i % 64;
+    }
+  });
+  trial.subject().comm->start_all_reduce(std::span(heard), MPI_BOR).wait();
+
+  std::set<std::int64_t> unheard;
+  for (std::size_t i = 0; i < onsets.size(); ++i) {
+    if (onsets[i] != kNever && (heard[i / 64] >> i % 64) % 2 == 0) unheard.insert(onsets[i]);
+    if (unheard.size() > kMostOnsets) unheard.erase(*unheard.rbegin());
+  }
+  return unheard;
+}
+
 // Each group takes a test step. While the onsets are few, each has its own. A long list of sources
-// may need tiles for each group, and so gets fewer.
-Firings group_by_onset(std::span<const std::int64_t> onsets) {
+// may need tiles for each group, and so gets fewer. An onset with a faint source stays apart.
+Firings group_by_onset(const LocalSteps& steps, std::span<const std::uint8_t> scales,
+                       std::span<const std::int64_t> onsets) {
   constexpr std::size_t kLongList = 1024;
   const std::size_t few = onsets.size() > kLongList ? 32 : 192;
   constexpr std::size_t kGroups = 16;
@@ -38,12 +98,18 @@ Firings group_by_onset(std::span<const std::int64_t> onsets) {
   for (const std::int64_t onset : onsets) groups[onset] = 0;
   groups.erase(kNever);
   const std::size_t each = groups.size() <= few ? 1 : (groups.size() - 1) / kGroups + 1;
+  const auto apart = each > 1 ? onsets_of_unheard(steps, scales, onsets) : std::set<std::int64_t>();
   Firings firings;
+  std::size_t shared = 0;
   for (std::size_t i = 0; auto& [onset, group] : groups) {
-    if (i++ % each == 0) firings.first_onsets.push_back(onset);
-    firings.last_onsets.resize(firings.first_onsets.size());
-    firings.last_onsets.back() = onset;
-    group = static_cast<std::uint8_t>(firings.first_onsets.size());
+    const bool is_apart = apart.contains(onset);
+    if (i++ % each == 0) shared = 0;
+    if (is_apart || shared == 0) firings.first_onsets.push_back(onset);
+    const std::size_t newest = firings.first_onsets.size();
+    if (!is_apart && shared == 0) shared = newest;
+    group = static_cast<std::uint8_t>(is_apart ? newest : shared);
+    firings.last_onsets.resize(newest);
+    firings.last_onsets[group - 1] = onset;
   }
   for (const std::int64_t onset : onsets) firings.of_source.push_back(groups[onset]);
   return firings;
@@ -55,6 +121,20 @@ void move_to_groups(std::vector<std::int64_t>& onsets, const Firings& firings, s
     const std::int64_t onset = group > 0 ? firings.first_onsets[group - 1] : kNever;
     onsets[i] = onset < end ? onset : kNever;
   }
+}
+
+/// The first sources that have the onset of another, in the order of their onsets.
+std::vector<std::size_t> first_in_company(std::span<const std::int64_t> onsets) {
+  constexpr std::size_t kMostSources = 64;
+  std::map<std::int64_t, std::vector<std::size_t>> by_onset;
+  for (std::size_t i = 0; i < onsets.size(); ++i) by_onset[onsets[i]].push_back(i);
+  std::vector<std::size_t> chosen;
+  for (const auto& [onset, sources] : by_onset) {
+    if (onset != kNever && sources.size() > 1)
+      chosen.insert(chosen.end(), sources.begin(), sources.end());
+  }
+  chosen.resize(std::min(chosen.size(), kMostSources));
+  return chosen;
 }
 
 /// Whether the steps' sums are the store's to within what any one source may differ by.
@@ -296,7 +376,7 @@ StepProjections Amplitudes::mark_amplitudes(Trial& trial, std::span<const std::u
 StepProjections Amplitudes::mark(const LocalSteps& steps) const {
   Firings firings;
   StepProjections marks = mark(steps, scales(), {}, [&](std::vector<std::int64_t>& onsets) {
-    firings = group_by_onset(onsets);
+    firings = group_by_onset(steps, scales(), onsets);
     move_to_groups(onsets, firings, std::ssize(projections_));
   });
   marks.firings = std::move(firings);
@@ -331,12 +411,13 @@ StepProjections Amplitudes::mark(
   };
   if (!empty()) trial_->list_sources(note);
   trial_->subject().comm->broadcast(onsets, 0);
+  const auto own_onsets = onsets;
   group(onsets);
   auto answers = project_places(steps, units, onsets);
   const bool are_known = !stored.lone_sources.empty() &&
                          trial_->subject().comm->all(show_lone_sources(answers, stored));
   return {std::move(sources), std::move(answers),
-          project_lone_sources(steps, units, onsets,
+          project_lone_sources(steps, units, own_onsets, onsets,
                                are_known ? stored.lone_sources : std::span<const double>())};
 }
 
@@ -344,18 +425,15 @@ StepProjections Amplitudes::mark(
 // takes a step of its own here, so a long list is not taken whole.
 std::vector<LoneSource> Amplitudes::project_lone_sources(const LocalSteps& steps,
                                                          std::span<const double> units,
+                                                         std::span<const std::int64_t> own_onsets,
                                                          std::span<const std::int64_t> onsets,
                                                          std::span<const double> known) const {
-  constexpr std::size_t kMostSources = 64;
-  std::map<std::int64_t, std::vector<std::size_t>> by_onset;
-  for (std::size_t i = 0; i < onsets.size(); ++i) by_onset[onsets[i]].push_back(i);
-  std::vector<std::size_t> chosen;
-  for (const auto& [onset, sources] : by_onset) {
-    if (onset != kNever && sources.size() > 1)
-      chosen.insert(chosen.end(), sources.begin(), sources.end());
+  auto chosen = first_in_company(onsets);
+  const std::size_t by_group = chosen.size();
+  for (const std::size_t source : first_in_company(own_onsets)) {
+    if (std::ranges::count(chosen, source) == 0) chosen.push_back(source);
   }
   if (chosen.empty()) return {};
-  chosen.resize(std::min(chosen.size(), kMostSources));
   const auto fire = [&](std::size_t i) {
     std::vector<double> amplitudes(onsets.size());
     amplitudes[chosen[i]] = std::max(units[chosen[i]], kLeastUnit);
@@ -365,7 +443,8 @@ std::vector<LoneSource> Amplitudes::project_lone_sources(const LocalSteps& steps
   for (const double sum : known) answers.push_back({sum});
   if (answers.size() != chosen.size()) answers = steps.project_from_rest(chosen.size(), fire);
   std::vector<LoneSource> lone;
-  for (std::size_t i = 0; i < chosen.size(); ++i) lone.push_back({onsets[chosen[i]], answers[i]});
+  for (std::size_t i = 0; i < chosen.size(); ++i)
+    lone.push_back({i < by_group ? onsets[chosen[i]] : own_onsets[chosen[i]], answers[i]});
   return lone;
 }
 

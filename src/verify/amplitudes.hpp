@@ -72,10 +72,11 @@ class Amplitudes {
   [[nodiscard]] std::vector<Projection> project_places(const LocalSteps& steps,
                                                        std::span<const double> units,
                                                        std::span<const std::int64_t> onsets) const;
-  [[nodiscard]] std::vector<LoneSource> project_lone_sources(const LocalSteps& steps,
-                                                             std::span<const double> units,
-                                                             std::span<const std::int64_t> onsets,
-                                                             std::span<const double> known) const;
+  /// `onsets` are those of the sources' groups.
+  [[nodiscard]] std::vector<LoneSource> project_lone_sources(
+      const LocalSteps& steps, std::span<const double> units,
+      std::span<const std::int64_t> own_onsets, std::span<const std::int64_t> onsets,
+      std::span<const double> known) const;
   [[nodiscard]] bool each_acts(const LocalSteps& steps) const;
   /// Whether the results of these steps add up to under `share` of the first.
   [[nodiscard]] bool cancel(const LocalSteps& steps, const std::vector<Term>& terms, double share,

@@ -31,6 +31,8 @@ class LocalSteps {
 
   [[nodiscard]] Trial& trial() const { return *trial_; }
   [[nodiscard]] std::int64_t typical_step() const { return identity_->typical_step; }
+  /// Of each array, the unit in which a projection counts it.
+  [[nodiscard]] std::span<const double> sizes() const { return identity_->sizes; }
   /// The amplitudes of probes that any source drowns, and that drown any source.
   [[nodiscard]] double faint() const { return faint_amplitude(trial_->subject().precision); }
   [[nodiscard]] double loud() const;

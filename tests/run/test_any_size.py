@@ -152,6 +152,23 @@ def test_sources_that_begin_in_turn_take_few_test_steps(tmp_path: Path) -> None:
     assert not resume(111, changed(nodes, 115, 1))""", tmp_path)
 
 
+@pytest.mark.parametrize("onset", ["alone", "shared"])
+def test_a_very_faint_source_among_many_onsets_shows(onset: str, tmp_path: Path) -> None:
+    check(SOURCES.replace("64, 64, 64", "4, 64, 64").replace("steps=4000", "steps=320") + """
+    nodes, onsets, ones = nodes[::50][:300], np.arange(300), ones[:300]
+    gains = changed(changed(ones, 150, 1e-7), 290, 1e-20)
+    if "shared" in words:
+        onsets[[150, 290]] -= 1
+    assert not start(solve, "out", 310, nodes, ones, gains, onsets)
+    for source, ranks in (150, 2), (290, 2), (290, 1):
+        moved = changed(nodes, source, 16001)
+        said = start(solve, "out", 311, moved, ones, gains, onsets, ranks=ranks)
+        assert "has moved" in said and f"at step {onsets[source]} " in said, said
+    for last, ranks in (311, 2), (312, 1):
+        assert not start(solve, "out", last, nodes, rounded(ones), rounded(gains), onsets,
+                         ranks=ranks)""", tmp_path, onset)
+
+
 # Strings with a site of 64 nodes, which takes that `term` in each step.
 SITE = GRID.replace("SHAPE", "1024, 1, 1024") + """
     def solve(run, rows, where, last, term):

@@ -14,3 +14,5 @@ These are `python3 -m bench.overhead NAME --seed 8821`, for f8a1cfeb and 6c0fe38
 | `long --grid 64 64 16` | 57.4, 48.1, 104.8 | 41.0, 89.3, 76.9 | 1,478 to 2,054, then 1,648 to 2,609 | 1,114 to 1,117, both |
 
 No run gave up a step, and the errors of the states were the same to two digits. The added steps are the balance's [new test](searching-the-twin.md). Nothing was timed with a restart, a repair or an archive, where most of the other fixes lie.
+
+Single runs on a loaded host, with the later fixes, counted all test steps. A closed box of 50,000 steps took 4,886 for 0.7's 2,610, and sent 0.05% more. One of 2,000 steps took 418 for 369, and sent 4% more. With a sponge it was 288 for 283.

@@ -67,7 +67,9 @@ void allow_for_backgrounds(const comm::Communicator& comm, State& state, Marks& 
   for (std::size_t i = 0; i < tiles.size(); ++i) {
     const double* fit = &fits[kEach * array_at(i)];
     const double mean = fit[2] / static_cast<double>(volume(state[array_at(i)].grid));
-    if (std::abs(fit[0]) <= kMostShare * std::abs(mean) * fit[1] && fit[1] > 0)
+    // In a lone tile, any change would pass for the background's.
+    const bool can_tell = tiling.tiles_of(array_at(i)) > 1 && fit[1] > 0;
+    if (can_tell && std::abs(fit[0]) <= kMostShare * std::abs(mean) * fit[1])
       now.value(i) -= fit[0] / fit[1] * tiles[i][0];
   }
 }

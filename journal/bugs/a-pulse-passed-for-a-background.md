@@ -1,0 +1,7 @@
+# A moved pulse passed for a background's round-off
+
+**Found by** the project's own `Witness.ShowsAMovedPulseOnABackground`, after the fix of `uniform_start_is_refused_on_other_ranks`. No release has it.
+
+**Cause.** That fix takes out of each tile's mark what a shift of the whole array explains. In an array of one tile, a shift explains any change.
+
+**Fix.** Such an array gets no allowance.

@@ -1,4 +1,4 @@
-"""R12, inputs.md: with `advance`, a moved source shows if it is among "the first 64 that begin in one step, however faint".
+"""docs/inputs.md: with `advance`, a moved source shows if it is among "the first 64 that begin in one step, however faint".
 
 200 sources begin in 200 different steps. All but the last share their nodes in pairs, so sbx cannot tell at once that each is loud.
 The step scales the last by 1e-7, and only it is heard at the result's place. The run has finished, and that source is moved.

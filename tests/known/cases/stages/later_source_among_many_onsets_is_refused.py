@@ -1,4 +1,4 @@
-"""C20, inputs.md: a resume compares "the sources so far".
+"""docs/inputs.md: a resume compares "the sources so far".
 
 250 sources begin one after another, and the run is stopped at step 50. The user drops those from step 55 on. No stored step changes, so it must go on.
 The control has 190 sources.

@@ -32,7 +32,7 @@ Open MPI opens its own files there by path, in the moments after a node has made
 | Refuse what another user could have planted | Chosen. That is an entry in a folder where anyone may write, which belongs to a third user and is shared with no group of ours |
 
 A second model broke the first form of that rule twice: at a site where all users have one group, and in a user namespace, where root and every stranger have one id. So below such a shared entry the store itself must be ours.
-What is left is that the entry's owner can swap the store for another during a job. Logs are never opened through a link, and pieces are always new files, so that destroys no other file of the owner's.
+What is left is that the entry's owner can swap the store for another during a job. Logs are never opened through another user's link, and pieces are always new files, so that destroys no other file of the owner's.
 If the store itself is a folder where anyone may write, the rule holds for sbx's entries in it.
 The check runs before anything is read, and again once the store exists, after which nobody else can take its name.
 

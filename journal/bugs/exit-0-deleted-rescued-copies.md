@@ -15,3 +15,5 @@ The tests are `IdleRuns.TakeInWhatTheNodesHaveRescued` and `test_a_piece_that_on
 | `rescued_copies_of_a_deleted_run_stay` | They drop all of a run that no live member has | `IdleRuns.LoseTheirRescuedCopiesOnlyOnceNoMemberHasTheirStore` |
 
 A team's ranks cannot reach another team's disks, so the nodes now keep its copies on its own machines (`Mending.KeepsATeamsCopiesWhereItsRanksCanTakeOrDropThem`). Only a team with no machine left to take one still leaves it elsewhere.
+
+A model that tested the dropping of a deleted run's copies lost a shot by it, since the last store was on a member that was switched off (`reboot_drops_a_shots_rescued_copies`). Nothing is dropped now while a member is absent, and the same test holds that.

@@ -9,3 +9,5 @@ Scripts: `refusal_claims_a_new_archive`, `refusal_elsewhere_blocks_the_mending`,
 **Fix.** See [what a refusal leaves](../what-a-refusal-leaves.md).
 
 **Test.** `test_it_claims_and_fills_no_new_archive`, `test_a_new_archive_stays_empty`, `test_on_other_machines_it_fences_no_mending`, `test_a_moved_archive_keeps_its_new_place`, `test_a_refused_copy_fails_no_other_job`.
+
+These fixes also mended the known issue `refused_copy_fails_the_original`.

@@ -49,7 +49,8 @@ fs::path given_store() {
 std::string why_exposed(const fs::path& store) {
   std::error_code unknown;
   struct stat top {};
-  const bool is_anothers = stat(store.c_str(), &top) == 0 && top.st_uid != geteuid();
+  const bool is_anothers =
+      stat(store.c_str(), &top) == 0 && top.st_uid != geteuid() && top.st_uid != 0;
   for (const fs::path& spelling : {normal(store), fs::weakly_canonical(store, unknown)}) {
     for (fs::path path = spelling; path.has_relative_path(); path = path.parent_path()) {
       struct stat entry {};

@@ -110,7 +110,10 @@ class PosixFileSystem final : public FileSystem {
   }
 
   void append(const Path& path, std::span<const std::byte> bytes, bool sync) override {
-    const File file(path, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW);
+    struct stat name {};
+    const bool is_own = ::lstat(path.c_str(), &name) == 0 && name.st_uid == ::geteuid();
+    // Another user's link must not steer the write.
+    const File file(path, O_WRONLY | O_CREAT | O_APPEND | (is_own ? 0 : O_NOFOLLOW));
     const auto put = ::write(file.get(), bytes.data(), bytes.size());
     if (put < 0) file.fail("write");
     if (put < std::ssize(bytes)) {

@@ -238,10 +238,13 @@ TEST(IdleRuns, LoseTheirRescuedCopiesOnlyOnceNoMemberHasTheirStore) {
       if (!disk.list(kFinishedStore).empty()) disk.rename(kFinishedStore, "/a/deleted");
     }
     history.plan.settings.has_members = history.plan.settings.shares_stores = true;
-    for (const std::set<int>& members : {std::set{idle}, std::set<int>()}) {
-      history.plan.roots.members = std::make_shared<IdleMembers>(history.site, members);
+    enum class Idle : std::uint8_t { answers, is_away, has_left };
+    for (const Idle member : {Idle::answers, Idle::is_away, Idle::has_left}) {
+      history.plan.roots.members = std::make_shared<IdleMembers>(
+          history.site, member == Idle::answers ? std::set{idle} : std::set<int>());
+      history.plan.settings.absent_members = member == Idle::is_away ? 1 : 0;
       history.run(history.plan_of("/a/store"));
-      EXPECT_EQ(count_rescued(history.site), members.empty() ? on_idle : rescued);
+      EXPECT_EQ(count_rescued(history.site), member == Idle::has_left ? on_idle : rescued);
     }
   });
 }

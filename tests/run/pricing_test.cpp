@@ -230,10 +230,12 @@ TEST(Pricing, CoversThemInAValidatedRunToo) {
 }
 
 TEST(Pricing, ChecksTheStoredPricesAtEachStart) {
-  const double unbroken = outcome_of({}).error;
+  // On thinner blocks the cap, and not the price, sets the noise.
+  constexpr Index3 kGrid{48, 24, 12};
+  const double unbroken = outcome_of({.grid = kGrid}).error;
   EXPECT_GT(unbroken, 0.3 * kTolerance);
   for (const double unit : {1.0, 2.0, 8.0, 0x1p-10, 0x1p40}) {
-    const auto outcome = outcome_of({}, Medium{.unit = unit});
+    const auto outcome = outcome_of({.grid = kGrid}, Medium{.grid = kGrid, .unit = unit});
     expect_lossy_and_right(outcome);
     EXPECT_GT(outcome.error, 0.8 * unbroken);
   }

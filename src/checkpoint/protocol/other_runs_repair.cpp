@@ -489,6 +489,8 @@ Task<> OtherRuns::tidy_rescued(std::set<SetId> spared) {
   }
   if (!cluster_->settings().shares_stores || !cluster_->keepers_of_failed_disks().empty())
     co_return;
+  // A member that is away may have the last store of a run that seems deleted.
+  if (cluster_->settings().absent_members > 0) co_return;
   const IsNeedless always = [](int /*machine*/, const PieceId& /*piece*/) { return true; };
   for (const std::uint64_t run : storeless) {
     request::AskDeleted ask{run};

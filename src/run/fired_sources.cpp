@@ -61,9 +61,7 @@ void FiredSources::add(std::int64_t steps_done, std::span<const double> amplitud
 }
 
 // Errors of round-off add up as the root of the steps.
-std::string FiredSources::resume(const Solver& solver, std::int64_t steps_done) {
-  for (std::int64_t step = 0; solver.sources && step < steps_done; ++step)
-    add(step, solver.sources(step));
+std::string FiredSources::compare(const Solver& solver, std::int64_t steps_done) {
   auto stored = std::exchange(stored_, {});
   if (!stored || !solver.advance || steps_done == 0) return "";
   const std::size_t count = std::max(stored->peaks.size(), sums_.peaks.size());

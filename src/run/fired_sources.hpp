@@ -20,8 +20,8 @@ class FiredSources {
   [[nodiscard]] Bytes item(bool saves);
   /// Adds those of the step after `steps_done`.
   void add(std::int64_t steps_done, std::span<const double> amplitudes);
-  /// Adds those of the restored steps. Says how they differ from the store's, or nothing.
-  [[nodiscard]] std::string resume(const Solver& solver, std::int64_t steps_done);
+  /// Once the restored steps' have been added: says how they differ from the store's, or nothing.
+  [[nodiscard]] std::string compare(const Solver& solver, std::int64_t steps_done);
 
  private:
   struct Sums {

@@ -150,6 +150,21 @@ bool show_lone_sources(std::span<const Projection> answers, const StoredSums& st
 
 }  // namespace
 
+AmplitudeMarks::AmplitudeMarks(std::span<const std::uint8_t> scales)
+    : weights_(weights_of_sources(scales.size())) {
+  for (const auto scale : scales) units_.push_back(scale > 0 ? unit_of_scale(scale) : 0);
+}
+
+Projection AmplitudeMarks::of(std::span<const double> amplitudes) const {
+  Projection mark;
+  base::for_each_nonzero(amplitudes, [&](std::size_t i, double amplitude) {
+    if (i >= units_.size()) return mark.add(weight_of_source(i), 1);
+    // An amplitude that is not finite leaves the mark so.
+    mark.add(weights_[i], units_[i] > 0 ? amplitude / units_[i] : 1 + 0 * amplitude);
+  });
+  return mark;
+}
+
 Amplitudes::Amplitudes(Trial& trial,
                        const std::function<void(std::int64_t, std::span<const double>)>& also)
     : trial_(&trial), projections_(trial.subject().last_step) {
@@ -357,18 +372,11 @@ std::vector<std::uint8_t> Amplitudes::scales() const {
   return scales;
 }
 
-// A source with no stored scale never fired then. If it does now, it counts as 1, and so shows.
 StepProjections Amplitudes::mark_amplitudes(Trial& trial, std::span<const std::uint8_t> scales) {
   std::vector<Projection> sources(trial.subject().last_step);
-  std::vector<double> weights;
-  std::vector<double> units;
-  for (const auto scale : scales) units.push_back(scale > 0 ? unit_of_scale(scale) : 0);
+  const AmplitudeMarks marks(scales);
   std::ignore = Amplitudes(trial, [&](std::int64_t n, std::span<const double> amplitudes) {
-    if (n == 0) weights = weights_of_sources(amplitudes.size());
-    units.resize(amplitudes.size());
-    base::for_each_nonzero(amplitudes, [&](std::size_t i, double amplitude) {
-      sources[n].add(weights[i], units[i] > 0 ? amplitude / units[i] : 1);
-    });
+    sources[n] = marks.of(amplitudes);
   });
   return {std::move(sources)};
 }

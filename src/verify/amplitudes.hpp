@@ -26,6 +26,18 @@ struct StoredSums {
   std::span<const double> lone_sources{};
 };
 
+/// One number for the amplitudes of a step, each on its source's scale in a store. A source with no
+/// scale never fired then. If it does now, it counts as 1, and so shows.
+class AmplitudeMarks {
+ public:
+  explicit AmplitudeMarks(std::span<const std::uint8_t> scales);
+  [[nodiscard]] Projection of(std::span<const double> amplitudes) const;
+
+ private:
+  std::vector<double> weights_;
+  std::vector<double> units_;
+};
+
 /// Every call is collective.
 class Amplitudes {
  public:

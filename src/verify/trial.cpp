@@ -11,6 +11,7 @@
 #include "base/stopwatch.hpp"
 #include "exchange/choice/price.hpp"
 #include "pulse/pulse.hpp"
+#include "verify/list_pace.hpp"
 #include "verify/no_traps.hpp"
 #include "verify/on_test_state.hpp"
 
@@ -151,28 +152,15 @@ void Trial::take(const std::function<void()>& step) {
   heed_stop();
 }
 
-// A long list of sources takes as long as a step, and a short one far less than an agreement.
-// Heeding a stop takes a sum over all ranks, which may last far longer than a few lists. So the
-// gaps grow with the lists that were made, up to the time of a short step.
-void Trial::list_sources(const std::function<void(std::int64_t, std::span<const double>)>& work) {
-  constexpr std::int64_t kFew = 32;
-  constexpr std::int64_t kGrowth = 6;
-  constexpr double kMostFews = 64;
-  constexpr double kStep_s = 0.03;
-  const base::Stopwatch watch;
-  std::int64_t longest_gap = kFew;
-  std::int64_t next_heed = kFew;
-  for (std::int64_t made = 1; made <= subject_.last_step; ++made) {
-    work(made - 1, sources(made - 1));
-    if (made % kFew != 0) continue;
-    if (made == kFew && subject_.last_step > 2 * kGrowth * kFew) {
-      const double few_s = subject_.comm->all_reduce(watch.seconds(), MPI_MAX);
-      longest_gap *= static_cast<std::int64_t>(std::clamp(kStep_s / few_s, 1.0, kMostFews));
-    }
+void Trial::list_sources(const std::function<void(std::int64_t, std::span<const double>)>& work,
+                         std::span<const std::int64_t> only) {
+  const auto count = only.empty() ? subject_.last_step : std::ssize(only);
+  ListPace pace(*subject_.comm, count);
+  for (std::int64_t i = 0; i < count; ++i) {
+    const std::int64_t n = only.empty() ? i : only[i];
+    work(n, sources(n));
     subject_.progress->go_on_testing();
-    if (made < next_heed) continue;
-    heed_stop();
-    next_heed = made + std::min(made / kGrowth, longest_gap);
+    if (pace.is_time_to_listen()) heed_stop();
   }
 }
 
@@ -322,6 +310,15 @@ void Trial::put_bytes_back() {
                         lasting->name));
   bytes_are_lost_ = false;
   changed_bytes_ = comm.broadcast(changed == nullptr ? "" : changed->name, first);
+}
+
+std::vector<double> sources_aside(const Subject& subject, std::int64_t steps_done) {
+  const checkpoint::TestSteps testing(subject.checkpointer->kept());
+  const NoTraps arithmetic(subject.arithmetic);
+  pulse::working();
+  std::vector<double> amplitudes;
+  subject.exchanger->aside([&] { amplitudes = subject.solver->sources(steps_done); });
+  return amplitudes;
 }
 
 std::int64_t count_receivers(const Subject& subject) {

@@ -118,8 +118,10 @@ class Trial {
   /// For a solver that was given in this form. `sources` is not collective.
   void advance(std::span<const double> amplitudes);
   [[nodiscard]] std::vector<double> sources(std::int64_t steps_done) const;
-  /// Calls `work` with each step's number and amplitudes. It hears a stop as `step` does.
-  void list_sources(const std::function<void(std::int64_t, std::span<const double>)>& work);
+  /// Calls `work` with each step's number and amplitudes, or `only` with those of some steps. It
+  /// hears a stop as `step` does.
+  void list_sources(const std::function<void(std::int64_t, std::span<const double>)>& work,
+                    std::span<const std::int64_t> only = {});
   /// These two let the exchanges be off by a percent, which takes a quarter of the bytes. That only
   /// ever raises an error's energy, but for chance.
   void rough_step(std::int64_t steps_done, double share = kRoughShare);
@@ -194,6 +196,9 @@ class Trial {
   std::int64_t steps_compared_ = 0;
   std::int64_t steps_taken_ = 0;
 };
+
+/// Calls `sources` outside a trial and a real step, and ignores what it stores.
+std::vector<double> sources_aside(const Subject& subject, std::int64_t steps_done);
 
 /// On all ranks. Collective.
 std::int64_t count_receivers(const Subject& subject);

@@ -116,3 +116,24 @@ def test_a_stage_whose_step_sums_an_earlier_result_is_not_left_stale(tmp_path: P
     assert np.all(image == 15 * int(words[0])), image.max()"""
     for steps in "10", "20":
         start(stages, tmp_path, steps)
+
+
+def test_a_resume_gives_a_sign_of_life_for_each_step_that_it_lists(tmp_path: Path) -> None:
+    client = """
+    pulses = out / f"pulses{comm.rank}-{words[0]}"
+    pulses.mkdir()
+    os.environ["SBX_PULSE"] = str(pulses)
+    beats = []
+    def sources(n):
+        if n < 20:
+            beats.append(int(np.fromfile(pulses / str(os.getpid()), np.int64, 1)[0]))
+        return [1.0]
+    with sbx.exit_on_error(), sbx.Run(comm, steps=int(words[0]), checkpoint_folder="out",
+                                      progress=False) as run:
+        run.protect_field("u", u, *where)
+        run.no_inputs()
+        run.no_test_steps()
+        run.solve(advance=lambda amplitudes: np.add(u, amplitudes[0], out=u), sources=sources)
+    assert len(set(beats)) == 20, beats"""
+    for steps in ("20", "30"):
+        start(client, tmp_path, steps)

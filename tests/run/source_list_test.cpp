@@ -1,0 +1,193 @@
+// A launcher's restart lists few amplitudes however long the run is. Yet no step is taken with
+// amplitudes that a whole list would refuse, and no run ends before all have been compared.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <optional>
+#include <string>
+
+#include "job_starts.hpp"
+#include "pond.hpp"
+
+namespace sbx::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::int64_t kSteps = 2400;
+
+/// Its sources fire early and late, and sum over the ranks, which must so call them together.
+class Spring : public Pond<float> {
+ public:
+  explicit Spring(const Options& options) : Pond(options, 12) {
+    u = swell();
+    solver.sources = [this](std::int64_t n) {
+      ++lists;
+      EXPECT_EQ(total(static_cast<double>(n)), static_cast<double>(3 * n));
+      const double wavelet = ricker(n, 40, 8) + ricker(n, 2000, 8);
+      std::vector amplitudes{wavelet, -wavelet};
+      if (edit) edit(n, amplitudes);
+      return amplitudes;
+    };
+    solver.advance = [this](auto amplitudes) {
+      swing();
+      v += static_cast<float>(amplitudes[0]) * bump(3, 3);
+      v += static_cast<float>(amplitudes[1]) * bump(8, 7);
+    };
+    solver.before_steps = [this](std::int64_t done) {
+      first_step = last_output = done;
+      lists_at_start = lists;
+    };
+  }
+
+  /// Returns the message of any error. A signal ends it after the step `last`, unless it finishes.
+  std::string run_to(std::int64_t last) {
+    solver.after_step = [=, this](std::int64_t done) {
+      last_output = done;
+      if (done == last && last < kSteps) std::raise(SIGUSR1);
+    };
+    try {
+      solve();
+    } catch (const Error& error) {
+      return error.exit() == Exit::run_again ? "stopped" : error.what();
+    }
+    return "";
+  }
+
+  std::function<void(std::int64_t, std::vector<double>&)> edit;
+  std::int64_t lists = 0;
+  std::int64_t lists_at_start = 0;
+  std::int64_t first_step = -1;
+  std::int64_t last_output = -1;
+};
+
+class SourceList : public testing::Test {
+ public:
+  Options next_start() {
+    job_.next();
+    Options options = exact_for(kSteps, &folder_);
+    options.checkpoint.fingerprint = "spring";
+    return options;
+  }
+  void SetUp() override { EXPECT_EQ(Spring(next_start()).run_to(1200), "stopped"); }
+
+ private:
+  Folder folder_;
+  JobStarts job_;
+};
+
+TEST_F(SourceList, ARestartListsASampleAndGivesTheSameBits) {
+  for (const std::int64_t last : {1500L, 2300L, kSteps}) {
+    Spring spring(next_start());
+    EXPECT_EQ(spring.run_to(last), last < kSteps ? "stopped" : "");
+    EXPECT_LT(spring.lists_at_start, 300);
+    if (last < kSteps) continue;
+    Spring whole(exact_for(kSteps));
+    whole.solve();
+    EXPECT_TRUE((spring.u == whole.u).min());
+  }
+}
+
+TEST_F(SourceList, AnotherWaveletIsRefusedBeforeAnyStepOnAllRanksOrOnOne) {
+  for (const bool is_on_all : {true, false}) {
+    Spring spring(next_start());
+    spring.edit = [=](std::int64_t /*n*/, auto& amplitudes) {
+      if (is_on_all || world_rank() == 2) amplitudes[1] *= 1.001;
+    };
+    EXPECT_THAT(spring.run_to(kSteps), HasSubstr(is_on_all ? "another problem" : "on rank"));
+    EXPECT_EQ(spring.first_step, -1);
+  }
+}
+
+TEST_F(SourceList, NoStepIsTakenWhoseAmplitudesARankHasWrong) {
+  using Edit = std::function<void(std::vector<double>&)>;
+  const Edit edits[] = {[](auto& amplitudes) { amplitudes[0] += 0.01; },
+                        [](auto& amplitudes) { amplitudes[0] = NAN; },
+                        [](auto& amplitudes) { amplitudes.push_back(0); }};
+  for (std::int64_t wrong = 1400; const Edit& edit : edits) {
+    // At each place in a batch in turn.
+    wrong += 37;
+    Spring spring(next_start());
+    spring.edit = [&](std::int64_t n, auto& amplitudes) {
+      if (n == wrong && world_rank() == 1) edit(amplitudes);
+    };
+    EXPECT_THAT(spring.run_to(kSteps), HasSubstr("for step " + std::to_string(wrong)));
+    EXPECT_LE(spring.last_output, wrong);
+  }
+}
+
+TEST_F(SourceList, ARunDoesNotEndWithOneEditedStoredStepAndKeepsItsStore) {
+  {
+    Spring spring(next_start());
+    spring.edit = [](std::int64_t n, auto& amplitudes) { amplitudes[0] += n == 777 ? 0.01 : 0; };
+    EXPECT_THAT(spring.run_to(kSteps), HasSubstr("not these at step 777"));
+  }
+  Spring spring(next_start());
+  EXPECT_EQ(spring.run_to(kSteps), "");
+  Spring whole(exact_for(kSteps));
+  whole.solve();
+  EXPECT_TRUE((spring.u == whole.u).min());
+}
+
+TEST_F(SourceList, ALaterStepTakesNewAmplitudesOnlyIfAllStoredOnesAreTheSame) {
+  for (const bool edits_stored_step : {true, false}) {
+    const auto edit = [=](std::int64_t n, auto& amplitudes) {
+      if (n == 1700 || (edits_stored_step && n == 777)) amplitudes[0] += 0.01;
+    };
+    Spring spring(next_start());
+    spring.edit = edit;
+    const std::string failure = spring.run_to(kSteps);
+    if (edits_stored_step) {
+      EXPECT_THAT(failure, HasSubstr("not these at step 777"));
+      EXPECT_LE(spring.last_output, 1700);
+      continue;
+    }
+    EXPECT_EQ(failure, "");
+    Spring whole(exact_for(kSteps));
+    whole.edit = edit;
+    whole.solve();
+    EXPECT_TRUE((spring.u == whole.u).min());
+  }
+}
+
+TEST_F(SourceList, SourcesThatTheBodyTurnsOffAreNoEdit) {
+  Spring spring(next_start());
+  spring.edit = [&](std::int64_t /*n*/, auto& amplitudes) {
+    if (spring.last_output > 1900) amplitudes = {0, 0};
+  };
+  EXPECT_EQ(spring.run_to(kSteps), "");
+}
+
+TEST_F(SourceList, AStopInTheLastListIsHeardAndLosesNoStep) {
+  {
+    Spring spring(next_start());
+    std::optional<std::int64_t> lists_at_signal;
+    spring.edit = [&](std::int64_t n, auto& /*amplitudes*/) {
+      if (spring.last_output < kSteps || n != 100 || lists_at_signal) return;
+      lists_at_signal = spring.lists;
+      std::raise(SIGUSR1);
+    };
+    EXPECT_EQ(spring.run_to(kSteps), "stopped");
+    EXPECT_LT(spring.lists - lists_at_signal.value_or(0), 2000);
+  }
+  Spring spring(next_start());
+  EXPECT_EQ(spring.run_to(kSteps), "");
+  EXPECT_EQ(spring.first_step, kSteps);
+}
+
+TEST(UntestedSourceList, AResumeHearsAStopWhileItLists) {
+  const Folder folder;
+  for (const bool is_resume : {false, true}) {
+    Spring spring(exact_for(kSteps, &folder));
+    spring.run.no_test_steps();
+    spring.edit = [=](std::int64_t n, auto& /*amplitudes*/) {
+      if (is_resume && n == 10) std::raise(SIGUSR1);
+    };
+    EXPECT_EQ(spring.run_to(2300), "stopped");
+    EXPECT_EQ(spring.first_step, is_resume ? -1 : 0);
+  }
+}
+
+}  // namespace
+}  // namespace sbx::test

@@ -1,6 +1,8 @@
 #include "physics/stencil.hpp"
 
+#include <cmath>
 #include <map>
+#include <utility>
 
 #include "interpolation.hpp"
 
@@ -10,12 +12,16 @@ StencilRow stencil_weights(const Problem& problem, const Point& point, int axis)
   // Within 0.15% down to three nodes a wavelength.
   constexpr double kShape = 6.3;
   const double shift = point.shift[axis];
-  StencilRow weights{};
-  double moment = 0;
-  for (auto i = -kStencilRadius; double& weight : weights) {
-    weight = windowed_sinc(i - shift, kStencilRadius, kShape);
-    moment += weight * i++;
+  // Neighbours in a list mostly have one shift, and the window's Bessel function is dear.
+  thread_local double last_shift = NAN;
+  thread_local StencilRow last_weights{};
+  if (std::exchange(last_shift, shift) != shift) {
+    for (auto i = -kStencilRadius; double& weight : last_weights)
+      weight = windowed_sinc(i++ - shift, kStencilRadius, kShape);
   }
+  StencilRow weights = last_weights;
+  double moment = 0;
+  for (auto i = -kStencilRadius; const double weight : weights) moment += weight * i++;
   if (axis != 2 || shift == 0 || problem.as_up_to_0_5) return weights;
   // Just under a free surface the field is all slope, which the sinc alone overstates by 1.7%.
   const double excess = (moment - shift) / (2 * kStencilRadius);

@@ -44,6 +44,15 @@ TailSection across(const Problem& problem, const Point& point, double wavenumber
   // The near part of the second derivative, at the Nyquist wavenumber.
   constexpr double kNearSymbol =
       pi * pi - 4 / (std::numbers::inv_sqrtpi * kNearCells) + 2 / (kNearCells * kNearCells);
+  // Each start works out thousands of sections, and these cosines were two thirds of that.
+  static const auto kCosines = [] {
+    std::array<std::array<double, 2 * kStencilWidth>, kSamples> all{};
+    for (int m = 0; m < kSamples; ++m) {
+      for (int apart = 1 - kStencilWidth; apart < kStencilWidth; ++apart)
+        all[m][kStencilWidth + apart] = std::cos(pi * (m + 0.5) / kSamples * apart);
+    }
+    return all;
+  }();
   const double spacing_m = problem.spacing_m[axis];
   std::array<std::array<StencilRow, kSamples>, 2> waves{};
   std::array<std::array<double, kSamples>, 2> symbols{};
@@ -56,7 +65,7 @@ TailSection across(const Problem& problem, const Point& point, double wavenumber
       symbols[side][m] = std::pow(k * ratio, 2);
       for (int from = 0; from < kStencilWidth; ++from) {
         for (int to = 0; to < kStencilWidth; ++to)
-          waves[side][m][to] += weights[from] * std::cos(k * (to - from)) / kSamples;
+          waves[side][m][to] += weights[from] * kCosines[m][kStencilWidth + to - from] / kSamples;
       }
     }
   }

@@ -120,7 +120,7 @@ def test_a_stage_whose_step_sums_an_earlier_result_is_not_left_stale(tmp_path: P
 
 def test_a_resume_gives_a_sign_of_life_for_each_step_that_it_lists(tmp_path: Path) -> None:
     client = """
-    pulses = out / f"pulses{comm.rank}-{words[0]}"
+    pulses = Path(f"pulses{comm.rank}-{words[0]}").resolve()
     pulses.mkdir()
     os.environ["SBX_PULSE"] = str(pulses)
     beats = []

@@ -116,8 +116,35 @@ So it holds for the first two rows, and a test now keeps it. In the last, the st
 Nor can it hold on every input. Where an FFT is exact, twice its error is 0, and only the same sums in the same order give that. The manual states both.
 
 Since 0.8, `Derivatives` goes by edges at this level wherever its boxes allow, which mends the last row. On white noise it went from 2.76 to 1.40 times the uncompressed error, and on 2 x 32 planes it sends half the bytes.
-At first that included `first`, whose taps fall only as one over the distance. A model tester found 7.4 x 2^-24 by edges on 512 planes, against the star's 4.2, so it stays on the star.
+At first that included `first`, whose taps fall only as one over the distance. A model tester found 7.4 x 2^-24 by edges on 512 planes, against the star's 4.2. [The next section](#a-first-derivative) has the cause.
 Of 60 pairs of an operator and a field that lies at a cut or is white, on blocks of 16 to 64 planes, two were still over twice, with 2.06 and 2.26. Half the level would lower that, but took a test's ratio from over 4 to 3.65.
+
+## A first derivative
+
+**The problem.** On a field that mostly alternates from plane to plane, `first` had 12 units of error where 6 are promised, and 1.3 uncompressed. On white noise it had twice the uncompressed error, and the manual had been widened to three times.
+
+**The cause.** Its gain jumps from pi to minus pi at Nyquist, so its taps fall only as one over the distance. A block's own share of a checker is large, and the edge modes must cancel all of it.
+So every rounding of a mode is an error of the whole block. The error's spectrum showed that: up to half of it lay in the three highest wavenumbers.
+
+These are the errors of five lossy steps on two machines, in 2^-24 times the input's rms and the rms gain.
+
+| Route | Checker, 48 planes | Checker, 512 | White, 512 |
+| --- | --- | --- | --- |
+| Uncompressed, `Derivatives`; `Fft` | 1.0; 2.0 | 1.3; 2.0 | 2.4; 3.0 |
+| The star in float, as before | 4.7 to 8.7 | 6.9 to 15.1 | 4.0 to 4.2 |
+| With its projections and couplings summed in double | 4.6 to 6.6 | 5.8 to 8.2 | 3.9 to 4.2 |
+| Edges in double | 4.5 | 6.7 | 7.0 |
+| **Edges in double, with the noise of the rms gain** | 1.0 | 1.0 | 1.1 |
+| **The star in double** | 0.9 | 0.9 | 1.0 |
+
+Wider sums lost, since the transforms, the stored modes and the codec still rounded in float. Taking out the Nyquist wave first needs a sum along every line before each use, and was not built.
+
+**A wrong guess.** We had blamed the 7.4 of `first` by edges on its modes' round-off. It was the noise. That route took the sum of the taps' sizes for the gain, which for `first` grows as the logarithm of the line.
+
+**The choice.** At round-off, an operator with such a gain takes its lossy route in double: edges for `Derivatives` where its boxes allow, and else the star. That covers odd derivatives with no shift, and shifts that are not whole cells, but not staggered first derivatives.
+
+**The cost.** Such an operator holds its inputs and its work arrays in double, and computes in double, which was not timed. Over six steps on 512 planes, of which one is exact, the bytes shrank 4.9 times by `Fft` where they had 4.8, and 5.2 times by `Derivatives` as before.
+A field that is one checker in each line went from 8.5 to 4.5 by `Derivatives`. An axis that is too thin for edges, beside one that is not, now sends doubles. Other operators and other levels are as they were.
 
 ## An ignition
 

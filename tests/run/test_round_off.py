@@ -47,6 +47,36 @@ FIRST = """if True:
     if comm.rank == 0:
         print(2**24 * np.sqrt(squares / np.sum(right**2)))"""
 
+# A first derivative's error on a field that mostly alternates, uncompressed and at round-off, in
+# units of 2^-24 times the field's rms and the rms gain. Then the share of the bytes that was sent.
+CHECKER = """if True:
+    import sys, numpy as np, sbx
+    from mpi4py import MPI
+    comm, way, planes = MPI.COMM_WORLD, sys.argv[1], int(sys.argv[2])
+    grid = (2 * planes, 16, 16)
+    box = (comm.rank * planes, 0, 0), (planes, 16, 16)
+    if way == "fft on bricks":
+        box = (0, 0, 8 * comm.rank), (2 * planes, 16, 8)
+    part = tuple(slice(first, first + count) for first, count in zip(*box))
+    k = 2 * np.pi * np.fft.fftfreq(grid[0])[:, None, None]
+    signs = (-1.0) ** np.arange(grid[0])[:, None, None]
+    field = (signs * np.random.default_rng(0).normal(1, 0.1, grid)).astype("f4")
+    right = np.fft.ifft(1j * k * (abs(k) < np.pi) * np.fft.fft(field.astype(float), axis=0), axis=0)
+    own, got = field[part].copy(), np.zeros(box[1], "f4")
+    for compress in "off", "round_off":
+        with sbx.Run(comm, steps=4, compress=compress, progress=False) as run:
+            if way == "lines":
+                operator = run.plan_derivatives("f4", grid, (1, 1, 1), box, [sbx.Term(0, "first")])
+            else:
+                term = sbx.FftTerm(derivative=(1, 0, 0))
+                operator = run.plan_fft("f4", grid, (1, 1, 1), box).plan([term])
+            run.no_test_steps()
+            run.solve(lambda n: operator.apply(own, got))
+            share = run.statistics().bytes_sent / run.statistics().bytes_raw
+        squares = comm.allreduce(np.sum((got - right.real[part]) ** 2))
+        if comm.rank == 0:
+            print(2**24 * np.sqrt(squares / np.sum(field**2) / np.mean(k**2)), share)"""
+
 
 def start(out: Path, machines: tuple[int, ...] = (1, 1), code: int = 0,
           **options: object) -> dict[str, Any]:
@@ -88,6 +118,16 @@ def test_a_point_at_the_cut_of_thick_blocks_keeps_the_bound() -> None:
 
 def test_a_first_derivative_on_thick_blocks_keeps_the_bound() -> None:
     assert float(mpirun([PYTHON, "-c", FIRST], (1, 1)).stdout) < 6
+
+
+@pytest.mark.parametrize(("way", "planes"), [("lines", 48), ("lines", 512), ("fft", 512),
+                                             ("fft on bricks", 512)])
+def test_a_first_derivative_of_a_checker_has_at_most_twice_its_uncompressed_error(
+        way: str, planes: int) -> None:
+    said = mpirun([PYTHON, "-c", CHECKER, way, str(planes)], (1, 1)).stdout
+    raw, _, rounded, share_sent = map(float, said.split())
+    assert rounded < 2 * raw
+    assert share_sent < (0.9 if way == "fft on bricks" else 0.5)  # Those reach pencils exactly.
 
 
 @pytest.mark.parametrize("way", ["fft", "edges"])

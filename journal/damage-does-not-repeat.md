@@ -36,7 +36,38 @@ One of two machines flipped a random bit of the state in one step of 100, for 1,
 | `lossless` | 4 | 8e-6 to 1.4e-4 |
 | `round_off` | 3 | 9e-6, 1e-3, 0.012, 0.017, 0.023 |
 
-An error of 0.023 has 5e-4 of the energy, which is under the 0.1% that a run at round-off can see.
+An error of 0.023 has 5e-4 of the energy, which is under the 0.1% that a run at round-off could then see.
+
+## One value, where no rank can be moved
+
+Under `sbx supervise` or `mpirun`, a stuck bit and a solver's release into one cell both come again in the same step with the same size. The second try kept either, and a tester's state ended 5e36 off.
+A release of a random size was never kept, since it looked like four flips. `lone_value.cpp` now goes by the value itself, which a retry has from before and after its step.
+
+| What the tries show | The run |
+| --- | --- |
+| The same size, and no bit of the exponent, flipped back, makes the value's change like its neighbours' | Keeps it at the second try, as before |
+| The same size, and some bit does | Takes a *probe*: one more try, which scales the state by 1 + 2^-10 before that step, and is thrown away. A flip multiplies the value, so its result grows by that share. A release's does not |
+| A probe has shown a flip | Goes back each time, and asks for other machines or ranks. It keeps the jump only if that comes in other memory too |
+| Other sizes, three times in the very same step and value, which no flips of one right value explain | Keeps the fourth try |
+| Other sizes under `sbx node`, in the very same step on two machines | Keeps it, from the fourth try on |
+
+An exact pass that is summed follows the same rule.
+
+| Option | Why not |
+| --- | --- |
+| Never keep one value's jump that has not moved | Every sound release would end its job under `mpirun` |
+| Go by the flipped bit alone, with no probe | Nearly any number under 2 has a bit that makes it 16, 256 or 65,536 times smaller. Some of the test's six sound releases have such a bit, and would never end |
+| Flip the bit back, and ask the energy | It cannot weigh a quiet cell, or serve a solver with no net input |
+| Count the mantissa's bits too | Adding 1 to 300 is one flipped bit, whatever a probe scales |
+| Give the rank another box | Only programs that let sbx choose their boxes could |
+
+## Faint jumps at round-off
+
+With no replay to clear the solver, the least jump was 0.1% of the peak. A flip of 0.04% left a tester's state 1.7% off, though that solver balanced a hundred times better.
+`FaintJumps` now takes any change over a millionth of the peak, which is the energy of an error of 1e-3, if it is eight times the imbalances before it and after it. It waits for two more readings, or until a save or the end. It takes no reading of its own.
+
+A false alarm costs a restart, which under `mpirun` is an exit with 70. So a faint loss, as by a filter that the net input leaves out, counts only under sbx's launchers. And once any jump has proved the solver's own, the least is 0.1% again.
+Simply lowering the floor was not built: each onset of a small imbalance would go back, and again at each threefold rise.
 
 ## What lost
 
@@ -59,12 +90,13 @@ An error of 0.023 has 5e-4 of the energy, which is under the 0.1% that a run at 
 - In the steps of a jump, a retry takes one energy and one pass over the state in each step, and holds one more copy of the state.
 - After a jump of the solver's own, each step reads the state once more, and one save comes early.
 - Under `sbx node`, a solver's own jump on one rank costs two or three restarts where 0.7 took one, and may drain a sound machine for five minutes. So does each later one that is three times as large. An unstable solver took four starts to its NaN.
+- A sound release that one bit could explain costs two more restarts, where no rank can be moved. A run at round-off starts with one more sum over the ranks.
 - An exact pass after repeats takes the sums' test steps and memory.
 
 ## What is left
 
-- Under other launchers than `sbx node`, or on one machine, no rank can be moved. A bit that sticks in the same step and value twice then passes for the solver's own.
-- So it does anywhere if it neither stands out among the step's changes nor shows in one rank's energy. Four such small flips in the very same step pass too.
+- Where no rank can be moved, a stuck bit of a mantissa, a sign, a work array or a value that is exactly 0 still passes for the solver's own. A solver that multiplies one value by about a power of two can pass for a stuck bit, and must then be resumed on other ranks.
+- A stuck bit passes anywhere if it neither stands out among the step's changes nor shows in one rank's energy. Four such small flips in the very same step pass too.
 - A run's first step is not judged. Its second is only for a fourfold rise, since a scheme's first step may be of another kind.
 - At round-off, a save that only `save_next` asks for has no report. If the run is killed right after it, the steps since the last reading stay unjudged.
-- A solver whose own jump is in one value, and has another size in each try, never gets past it.
+- A solver whose own jump is in one value never gets past it, if its step differs in each try. Nor does it outside `sbx node` if its cell does. Those are the tries of a sick machine.

@@ -48,7 +48,11 @@ Revisit Run::Impl::revisit(std::int64_t step) const {
 
 // A jump of the solver's own excuses its like from then on, which must not hide a flipped bit.
 void Run::Impl::note_shape(std::int64_t step) {
-  const bool is_retried = revisit(step) != Revisit::none || revisit(step + 1) != Revisit::none;
+  // An exact pass may keep a jump that its sum has found.
+  const auto is_seen = [this](std::int64_t n) {
+    return (mode().lossy() ? revisit(n) : revisit_of(watch_.sightings, n)) != Revisit::none;
+  };
+  const bool is_retried = !watch_.sightings.empty() && (is_seen(step) || is_seen(step + 1));
   const bool is_needed = is_retried || (has_recorded(Setback::kUnbalanced) && !is_summed());
   if (!is_needed || !is_energy_watched()) return watch_.shapes.pause();
   watch_.shapes.note(step, state_, is_retried);
@@ -96,6 +100,7 @@ void Run::Impl::begin_watch() {
   watch_.replayed_steps = 0;
   watch_.first_step = watch_.saved_step = steps_done();
   if (own_energy_) own_energy_->follow(memory.course);
+  watch_.has_launcher = own_energy_ && saves() && !comm_.any(pulse::job().empty());
   for (auto* pending : {&watch_.damage, &watch_.suspect}) {
     if (*pending && steps_done() == 0)
       checks_.record().program.setbacks.push_back(*std::exchange(*pending, {}));
@@ -141,6 +146,13 @@ void Run::Impl::note_step_for_watch(const std::optional<Energy>& share,
   if (share) watch_.readings.read(steps_done(), *share);
 }
 
+// Solvers often leave a filter's losses out of their net input, and only under sbx's launchers does
+// a false alarm cost nothing but time. One such alarm is enough for a run.
+run::OwnEnergy::Faint Run::Impl::faint_jumps_to_heed() const {
+  using enum run::OwnEnergy::Faint;
+  return has_recorded(Setback::kUnbalanced) ? none : watch_.has_launcher ? all : rises;
+}
+
 void Run::Impl::check_energy(bool waits) {
   const auto& findings = checks_.findings();
   const double tolerance = options_.tolerance > 0 ? options_.tolerance : Options().tolerance;
@@ -166,8 +178,8 @@ void Run::Impl::check_energy(bool waits) {
     const auto nodes = static_cast<double>(volume(state_[0].grid));
     const double modes = findings ? std::fmin(nodes, 2 / base::square(findings->spread)) : nodes;
     const run::JumpTerms terms{share * ledger().peak_energy(), modes, !is_summed()};
-    const auto jump =
-        own_energy_ ? own_energy_->hold(*reading, watch_.test) : watch_.test.hold(*reading, terms);
+    const auto jump = own_energy_ ? own_energy_->hold(*reading, watch_.test, faint_jumps_to_heed())
+                                  : watch_.test.hold(*reading, terms);
     if (jump) take_up(*jump);
   }
   if (!waits || !is_at_end() || !is_energy_watched()) return;
@@ -246,6 +258,8 @@ void Run::Impl::check_energy_before_cut() {
                            {own_energy_ ? own_energy_->share() : checks_.own_energy()});
     });
   check_energy(true);
+  if (const auto jump = own_energy_ && is_energy_watched() ? own_energy_->end() : std::nullopt)
+    take_up(*jump);
   if (own_energy_ && is_energy_watched() && checkpoint_due(step_)) note_unread_change();
   check_step_sum();
 }

@@ -68,8 +68,8 @@ void OwnEnergy::follow_rise(const EnergyReading& reading, const JumpMemory& befo
       std::bit_floor(static_cast<std::uint64_t>(std::clamp<double>(wanted, 1, gap))));
 }
 
-std::optional<Jump> OwnEnergy::hold(EnergyReading reading, JumpTest& test) {
-  const JumpMemory& before = test.memory();
+std::optional<Jump> OwnEnergy::hold(EnergyReading reading, JumpTest& test, Faint faint) {
+  const JumpMemory before = test.memory();
   if (!reading.net_input)
     reading.has_gap |= !tells_sources_ || course_.last_loud_step >= before.step;
   const double least = reading.net_input ? kLeastJumpWithNetInput : kLeastJumpWithout;
@@ -77,7 +77,12 @@ std::optional<Jump> OwnEnergy::hold(EnergyReading reading, JumpTest& test) {
   const auto jump = test.hold(reading, {least * before.peak, HUGE_VAL});
   // What the solver has just done excuses much in the next few readings, so they come soon.
   if (jump || test.memory().growth > 0) course_.gap = 1;
-  return jump;
+  if (jump) faint_jumps_ = {};
+  auto change = test.passed();
+  if (!change || !reading.net_input) return jump;
+  change->limit -= least * before.peak;
+  return faint_jumps_.hold(*change, before,
+                           faint == Faint::all || (faint == Faint::rises && change->imbalance > 0));
 }
 
 }  // namespace sbx::run

@@ -10,6 +10,7 @@
 #include "budget/cadence.hpp"
 #include "comm/communicator.hpp"
 #include "exchange/exchanger.hpp"
+#include "verify/energy/faint_jumps.hpp"
 #include "verify/energy/jumps.hpp"
 #include "verify/energy/memory.hpp"
 
@@ -17,6 +18,9 @@ namespace sbx::run {
 
 class OwnEnergy {
  public:
+  /// Which faint jumps count, if there is a net input.
+  enum class Faint : std::uint8_t { none, rises, all };
+
   /// `share` is the solver's. A solver that `tells_sources` calls `note_sources` in each step.
   OwnEnergy(const comm::Communicator& comm, exchange::Exchanger& exchanger,
             std::function<double()> share, bool tells_sources);
@@ -32,12 +36,18 @@ class OwnEnergy {
   [[nodiscard]] bool is_due(std::int64_t step, const JumpTest& test) const;
   /// Whether the energy rises ever faster by itself, so that readings are due more often.
   [[nodiscard]] bool is_running_away() const { return course_.gap < budget::Cadence::kLongestGap; }
-  /// Holds a reading to those before. With no replay to clear the solver, only a large jump counts.
-  [[nodiscard]] std::optional<Jump> hold(EnergyReading reading, JumpTest& test);
+  /// Holds a reading to those before. With no replay to clear the solver, only a large jump counts
+  /// at once.
+  [[nodiscard]] std::optional<Jump> hold(EnergyReading reading, JumpTest& test, Faint faint);
+  /// Before a save or the end: a faint jump that has waited for more readings.
+  [[nodiscard]] std::optional<Jump> end() { return faint_jumps_.end(); }
 
   [[nodiscard]] const Course& course() const { return course_; }
   /// At a restart, or with a new one for a pass.
-  void follow(Course course) { course_ = std::move(course); }
+  void follow(Course course) {
+    course_ = std::move(course);
+    faint_jumps_ = {};
+  }
 
  private:
   void follow_rise(const EnergyReading& reading, const JumpMemory& before);
@@ -48,6 +58,7 @@ class OwnEnergy {
   bool tells_sources_;
   std::optional<bool> exchanges_;  ///< Known after the first call.
   Course course_;
+  FaintJumps faint_jumps_;
 };
 
 }  // namespace sbx::run

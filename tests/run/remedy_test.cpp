@@ -94,6 +94,39 @@ TEST(Remedy, AStateIsKeptOnlyIfItsJumpIsNoDamage) {
   });
 }
 
+/// A jump of that size in one value, which was 1 before step 110.
+Sighting lone(double size, double mended, Origin origin = Origin::unknown,
+              std::uint64_t place = 7) {
+  return {
+      {Setback::kEnergy, 100, 132, size}, one_value, 110, 0, {110, place, 1, 0, mended, origin}};
+}
+
+TEST(Remedy, ALoneValueIsKeptOnlyIfNoStuckBitExplainsIt) {
+  const auto probed = [](Origin answer) {
+    return std::vector{jump(1), lone(1, 1, Origin::to_probe), lone(1, 1, answer)};
+  };
+  const auto on = [](int machine, double size) {
+    return Sighting{{Setback::kEnergy, 100, 132, size}, one_value, 110, machine};
+  };
+  const std::vector random{jump(2), lone(3, 0.9), lone(4, 1.2)};
+  expect_table({
+      {"no bit explains it", {jump(1)}, lone(1, 0), adopt},
+      {"a bit may", {jump(1)}, lone(1, 1), go_back},
+      {"the probe has cleared it", probed(Origin::solver), lone(1, 1), adopt},
+      {"the probe has shown a flip", probed(Origin::flip), lone(1, 1), go_back},
+      {"and it comes in other memory", probed(Origin::flip), lone(1, 1, Origin::unknown, 8), adopt},
+      {"a random release", random, lone(1, 1), adopt},
+      {"flips of other values", random, lone(1, 1, Origin::unknown, 8), go_back},
+      {"other bits of one value", {jump(2), lone(3, 1), lone(4, 1)}, lone(1, 1), go_back},
+      {"a random release that follows its rank", {jump(2), on(1, 3), on(1, 4)}, on(2, 1), adopt},
+      {"one that has not moved", {jump(2), on(1, 3), on(1, 4)}, on(1, 1), go_back},
+  });
+  EXPECT_TRUE(needs_probe({std::vector{jump(1)}}, lone(1, 1)));
+  EXPECT_FALSE(needs_probe({probed(Origin::flip)}, lone(1, 1)));
+  EXPECT_NE(probe_due(std::vector{lone(1, 1, Origin::to_probe)}, 110), nullptr);
+  EXPECT_EQ(probe_due(probed(Origin::solver), 110), nullptr);
+}
+
 TEST(Remedy, AJumpOfTheSolversOwnExcusesOnlyItsLike) {
   const std::vector loss{own_jump(jump(-0.5), 10)};
   const std::vector ignition{own_jump(jump(1e3), 1)};

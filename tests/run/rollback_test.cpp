@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <bit>
 #include <cmath>
 #include <functional>
 #include <memory>
@@ -45,9 +46,22 @@ Edit changing(std::int64_t steps_done, const Edit& change) {
   };
 }
 
-Edit striking(std::int64_t steps_done, float value) {
+Edit striking(std::int64_t steps_done, float value, std::size_t place = 2000) {
   return changing(steps_done, [=](Lake& lake) {
-    if (world_rank() == 1) lake.v[2000] = value;
+    if (world_rank() == 1) lake.v[place] = value;
+  });
+}
+
+Edit releasing(std::int64_t steps_done, float amount) {
+  return changing(steps_done, [=](Lake& lake) {
+    if (world_rank() == 1) lake.v[2000] += amount;
+  });
+}
+
+Edit sticking(std::int64_t steps_done, int bit, std::size_t place) {
+  return changing(steps_done, [=](Lake& lake) {
+    if (world_rank() != 1) return;
+    lake.v[place] = std::bit_cast<float>(std::bit_cast<std::uint32_t>(lake.v[place]) ^ (1U << bit));
   });
 }
 
@@ -128,9 +142,22 @@ TEST_P(Unsummed, TheFirstStepsOfARestartAreWatched) {
 }
 
 TEST_P(Unsummed, NoNumberOfLikeFlipsIsKept) {
-  for (const float value : {100.0F, 101.0F, 99.0F, 102.0F, 98.0F})
-    EXPECT_EQ(run.next({striking(240, value)}), 70) << value;
+  for (std::size_t place = 2000; const float value : {100.0F, 101.0F, 99.0F, 102.0F, 98.0F})
+    EXPECT_EQ(run.next({striking(240, value, place++)}), 70) << value;
   run.expect_right_end();
+}
+
+TEST_P(Unsummed, AStuckBitIsNeverKept) {
+  for (int start = 0; start < 6; ++start)
+    EXPECT_EQ(run.next({sticking(240, kTopOfExponent, 2000)}), 70) << start;
+  run.expect_right_end();
+}
+
+TEST_P(Unsummed, ARandomReleaseIntoOneCellFinishes) {
+  std::vector<int> codes;
+  for (const float amount : {-1000.0F, -1100.0F, -1050.0F, -1200.0F})
+    codes.push_back(run.next({releasing(240, amount)}));
+  EXPECT_THAT(codes, ElementsAre(70, 70, 70, 0));
 }
 
 TEST_P(Unsummed, NoNumberOfOverflowsIsKept) {
@@ -179,6 +206,50 @@ TEST(AtRoundOff, AGentleJumpAtARandomStepFinishes) {
   for (const int start : {0, 1, 2, 3})
     codes.push_back(run.next({scaling(240 + start, 1.01F + 0.002F * static_cast<float>(start))}));
   EXPECT_THAT(codes, ElementsAre(70, 70, 70, 0));
+}
+
+// Some of these amounts look like a flip, until a probe has been taken.
+TEST(AReleaseIntoOneCell, Finishes) {
+  for (const Compress compress : {Compress::off, Compress::round_off}) {
+    int probes = 0;
+    for (const float amount : {-1.9F, -1.0F, 1.0F, 1.9F, 2.0F, 100.0F}) {
+      Starts run({compress, Water::damped});
+      int starts = 1;
+      while (starts < 6 && run.next({releasing(240, amount)}) == 70) ++starts;
+      EXPECT_THAT(starts, testing::AnyOf(2, 4)) << amount;
+      EXPECT_EQ(run.statistics.steps_given_up, 0) << amount;
+      probes += starts == 4 ? 1 : 0;
+    }
+    EXPECT_GT(probes, 0);
+  }
+}
+
+// It raises the energy by about a ten-thousandth.
+TEST(AtRoundOff, AFaintFlipIsRolledBack) {
+  for (const std::int64_t step : {240, 297, 338}) {
+    Starts run({Compress::round_off, Water::damped});
+    EXPECT_EQ(run.next({releasing(step, -0.1F)}), 70) << step;
+    run.expect_right_end();
+  }
+}
+
+TEST(AtRoundOff, AFaintGainThatGoesOnIsNoDamage) {
+  std::vector<Edit> gains;
+  for (std::int64_t step = 210; step < kLast; ++step) gains.push_back(scaling(step, 1.000002F));
+  EXPECT_EQ(Starts({Compress::round_off, Water::damped}).next(gains), 0);
+}
+
+TEST(AtRoundOff, AFaintLossGoesBackOnlyUnderALauncherAndOnlyOnce) {
+  const std::vector filters{scaling(130, 0.9999F), scaling(230, 0.9996F), scaling(330, 0.9996F)};
+  EXPECT_EQ(Starts({Compress::round_off, Water::damped}).next(filters), 0);
+  JobStarts job;
+  Starts run({Compress::round_off, Water::damped});
+  int starts = 0;
+  for (int code = 70; code == 70 && starts < 5; ++starts) {
+    job.next(starts == 0);
+    code = run.next(filters);
+  }
+  EXPECT_THAT(starts, testing::AnyOf(2, 3));
 }
 
 TEST(AtRoundOff, AnEnergyThatHasDoubledByItselfIsStillWatched) {
@@ -246,6 +317,14 @@ TEST(ALossyRun, ThatHasStartedOverExactlyIsStillSummed) {
   EXPECT_EQ(run.next(), 0);
   EXPECT_GT(run.statistics.steps_given_up, 0);
   EXPECT_EQ(run.error, 0);
+}
+
+TEST(ALossyRun, KeepsNoStuckBitInItsExactPass) {
+  Starts run(kLossy);
+  for (int start = 0; start < 7; ++start)
+    EXPECT_EQ(run.next({sticking(240, kTopOfExponent, 2000)}), 70) << start;
+  EXPECT_EQ(run.next(), 0);
+  EXPECT_LT(run.error, 1);
 }
 
 /// On every rank, since one that went back alone would leave the other waiting.

@@ -42,10 +42,43 @@ bool is_local(const Sighting& jump) {
   return jump.spread == Spread::one_rank || jump.spread == Spread::one_value;
 }
 
+/// What is known of a jump that has come again with the same size, where no rank can be moved.
+Origin origin_of_repeat(const Situation& situation, const Sighting& now) {
+  if (situation.fidelity == Fidelity::lossy || now.lone.mended == 0) return Origin::solver;
+  Origin origin = Origin::to_probe;
+  for (const Sighting& then : situation.earlier) {
+    if (then.lone.step != now.lone.step || !is_same(then, now, situation.fidelity)) continue;
+    // A stuck bit stays at its place in memory.
+    if (then.lone.place != now.lone.place) return Origin::solver;
+    if (then.lone.origin != Origin::unknown && origin != Origin::flip)
+      origin = then.lone.origin == Origin::flip ? Origin::flip : Origin::solver;
+  }
+  return origin;
+}
+
+bool has_same_size(const Situation& situation, const Sighting& now) {
+  return std::ranges::any_of(situation.earlier, [&](const Sighting& then) {
+    return is_jump(then) && overlap(then, now) && is_same(then, now, situation.fidelity);
+  });
+}
+
+/// Whether a lone value of another size in each try is the solver's. Damage that strikes the very
+/// same value in the very same step again is a stuck bit, which the tries would agree on.
+bool is_random_release(const Situation& situation, const Sighting& now) {
+  int again = 0;
+  bool may_be_stuck = true;
+  for (const Sighting& then : situation.earlier) {
+    if (now.lone.step == 0 || then.lone.step != now.lone.step) continue;
+    if (then.lone.place != now.lone.place) continue;
+    ++again;
+    may_be_stuck &= may_be_flips(then.lone, now.lone);
+  }
+  return again >= kMostTries - 1 && !may_be_stuck;
+}
+
 bool has_come_again(const Situation& situation, const Sighting& now) {
   int tries = 0;
   bool has_moved = false;
-  bool has_same = false;
   bool has_same_step = false;
   bool is_broad_again = false;
   bool are_all_alike = true;
@@ -55,21 +88,22 @@ bool has_come_again(const Situation& situation, const Sighting& now) {
     // Damage may have drifted to another rank, if it was found later or in another way.
     has_moved |= then.machine > 0 && then.machine != now.machine && then.step == now.step &&
                  then.spread == now.spread;
-    has_same |= is_same(then, now, situation.fidelity);
     has_same_step |= now.step > 0 && then.step == now.step;
     is_broad_again |= now.spread == Spread::many_values && then.spread == now.spread;
     are_all_alike &= is_alike(then, now, 0.5);
   }
   const bool is_last_try = tries >= kMostTries;
   // A stuck bit does come again, but only on its machine. Two blames take the ranks off that.
-  if (has_same) return now.machine == 0 || has_moved;
+  if (has_same_size(situation, now))
+    return now.machine > 0 ? has_moved : origin_of_repeat(situation, now) == Origin::solver;
   // Noise, or a solver's own random numbers, make a jump of another size in each try.
   if (situation.fidelity == Fidelity::lossy) {
     if (now.cause == Setback::kUnexplained && !is_local(now)) return tries >= 1;
     return is_last_try && (!is_local(now) || are_all_alike);
   }
-  if (!is_last_try || now.spread == Spread::one_value || now.cause == Setback::kNotFinite)
-    return false;
+  if (!is_last_try || now.cause == Setback::kNotFinite) return false;
+  if (now.spread == Spread::one_value)
+    return now.machine > 0 ? has_moved && now.step > 0 : is_random_release(situation, now);
   // Restarts all round alike. Passes in one process do not, and chaos parts them.
   const bool may_part =
       situation.fidelity == Fidelity::round_off && situation.way_back == WayBack::no_checkpoint;
@@ -149,6 +183,22 @@ Remedy remedy_for(const Situation& situation, const Sighting& now) {
   if (is_jump(now)) return remedy_for_jump(situation, now);
   return now.cause == Setback::kOverdraft ? remedy_for_overdraft(situation, now)
                                           : remedy_for_change(situation, now);
+}
+
+bool needs_probe(const Situation& situation, const Sighting& now) {
+  return now.machine == 0 && origin_of_repeat(situation, now) == Origin::to_probe &&
+         has_same_size(situation, now);
+}
+
+const Sighting* probe_due(std::span<const Sighting> earlier, std::int64_t step) {
+  const Sighting* suspect = nullptr;
+  int unanswered = 0;
+  for (const Sighting& then : earlier) {
+    if (then.lone.step != step || then.lone.origin == Origin::unknown) continue;
+    if (then.lone.origin == Origin::to_probe) suspect = &then;
+    unanswered += then.lone.origin == Origin::to_probe ? 1 : -1;
+  }
+  return unanswered > 0 ? suspect : nullptr;
 }
 
 Setback own_jump(const Setback& jump, double peak_energy) {

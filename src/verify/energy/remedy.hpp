@@ -7,6 +7,7 @@
 #include <span>
 
 #include "record/record.hpp"
+#include "verify/energy/lone_value.hpp"
 
 namespace sbx::run {
 
@@ -18,6 +19,7 @@ struct Sighting : Setback {
   Spread spread = Spread::unknown;
   std::int64_t step = 0;  ///< The very one in which the energy has jumped, if that is known.
   int machine = 0;  ///< The one that was blamed, from 1 on, if the launcher can move its ranks.
+  LoneValue lone{};
 };
 
 /// Who takes a run back to its last checkpoint.
@@ -48,6 +50,11 @@ enum class Remedy : std::uint8_t {
 };
 
 Remedy remedy_for(const Situation& situation, const Sighting& now);
+
+/// Whether the next try must probe this jump's lone value, before a repeat may be kept.
+bool needs_probe(const Situation& situation, const Sighting& now);
+/// The sighting whose probe is due in this step, or null.
+const Sighting* probe_due(std::span<const Sighting> earlier, std::int64_t step);
 
 /// What to record of a jump that is adopted.
 Setback own_jump(const Setback& jump, double peak_energy);

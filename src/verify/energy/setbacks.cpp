@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 #include <fstream>
+#include <map>
 #include <set>
 #include <sstream>
 #include <string>
@@ -34,6 +35,8 @@ constexpr Bits kSpread{8, 2};
 constexpr Bits kMachine{10, 13};
 constexpr Bits kStart{23, 18};
 constexpr Bits kStepAfterFirst{41, 22};
+/// In place of a cause: the note has the lone value of its start's sighting.
+constexpr std::uint8_t kOfLoneValue = 255;
 
 struct Note {
   Words words{};
@@ -78,6 +81,16 @@ bool SetbackNotes::add(const Sighting& sighting) const {
       sighting.cause | kSpread.put(static_cast<int>(sighting.spread)) |
           kMachine.put(sighting.machine) | kStart.put(start_) | kStepAfterFirst.put(offset),
       sighting.first_step, sighting.last_step, std::bit_cast<std::int64_t>(sighting.size)};
+  if (const LoneValue& lone = sighting.lone; lone.step > 0) {
+    write({kOfLoneValue | kSpread.put(static_cast<int>(lone.origin)) | kStart.put(start_) |
+               kStepAfterFirst.put(lone.step - sighting.first_step),
+           std::bit_cast<std::int64_t>(lone.place), std::bit_cast<std::int64_t>(lone.before),
+           std::bit_cast<std::int64_t>(lone.mended)});
+  }
+  return write(words);
+}
+
+bool SetbackNotes::write(const Words& words) const {
   const Note note{words, checksum_of(words, key_)};
   const auto append = [&](const std::filesystem::path& path) {
     std::ofstream file(path, std::ios::binary | std::ios::app);
@@ -106,7 +119,8 @@ std::vector<Sighting> SetbackNotes::read() {
   }
   // The first rank that has any left hands them to all.
   std::vector<Sighting> all;
-  std::set<std::int64_t> starts;
+  std::map<std::int64_t, std::size_t> by_start;
+  std::vector<Words> lone_values;
   for (int from = 0; (from = comm_->all_reduce(own.empty() ? comm_->size() : comm_->rank(),
                                                MPI_MIN)) < comm_->size();) {
     std::vector<Words> found(own.begin(), own.end());
@@ -116,14 +130,28 @@ std::vector<Sighting> SetbackNotes::read() {
       // Several ranks may have seen the same. The notes of 0.7 and before number no start.
       const std::int64_t start = kStart.get(words[0]);
       const std::int64_t offset = kStepAfterFirst.get(words[0]);
-      if (start > 0 && !starts.insert(start).second) continue;
       start_ = std::max(start_, start + 1);
+      if (static_cast<std::uint8_t>(words[0]) == kOfLoneValue) {
+        lone_values.push_back(words);
+        continue;
+      }
+      if (start > 0 && !by_start.emplace(start, all.size()).second) continue;
       all.push_back({{static_cast<std::uint8_t>(words[0]), words[1], words[2],
                       std::bit_cast<double>(words[3])},
                      static_cast<Spread>(kSpread.get(words[0])),
                      offset > 0 ? words[1] + offset : 0,
                      static_cast<int>(kMachine.get(words[0]))});
     }
+  }
+  for (const Words& words : lone_values) {
+    const auto found = by_start.find(kStart.get(words[0]));
+    if (found == by_start.end()) continue;
+    Sighting& sighting = all[found->second];
+    sighting.lone = {.step = sighting.first_step + kStepAfterFirst.get(words[0]),
+                     .place = std::bit_cast<std::uint64_t>(words[1]),
+                     .before = std::bit_cast<double>(words[2]),
+                     .mended = std::bit_cast<double>(words[3]),
+                     .origin = static_cast<Origin>(kSpread.get(words[0]))};
   }
   return all;
 }

@@ -2,6 +2,7 @@
 // in the checkpoints. The format is in docs/formats/ledger.md.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -27,6 +28,8 @@ class SetbackNotes {
   void remove() const;
 
  private:
+  bool write(const std::array<std::int64_t, 4>& words) const;
+
   const comm::Communicator* comm_;
   std::uint64_t key_;  ///< Of the run's fingerprint.
   std::uint64_t folder_key_;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "record/state.hpp"
+#include "verify/energy/lone_value.hpp"
 
 namespace sbx::run {
 
@@ -26,6 +27,8 @@ class StepShapes {
   void pause() { arrays_.clear(); }
   /// The most telling of these steps', both included.
   [[nodiscard]] Shape among(std::int64_t first_step, std::int64_t last_step) const;
+  /// The one of these steps that is most like a flip. Only those with a copy before them have any.
+  [[nodiscard]] LoneValue lone_value(std::int64_t first_step, std::int64_t last_step) const;
 
  private:
   struct Copy {
@@ -35,6 +38,7 @@ class StepShapes {
 
   std::vector<Copy> arrays_;
   std::map<std::int64_t, Shape> shapes_;  ///< Those of late that were not plain.
+  std::vector<LoneValue> lone_values_;    ///< Likewise.
   bool has_copies_ = false;
 };
 

@@ -1,0 +1,11 @@
+# A random release into one cell never ended
+
+**Found by.** A model tester: `random_jump_of_one_value_never_ends`. 0.7 finishes it.
+
+**How it showed.** A solver added a random amount to one cell in one step, and the job gave 70.
+
+**Cause.** A jump in one value was kept only if it came again with the same size.
+
+**Fix.** It is also kept once it has come in the very same step on two machines, or three times in the very same step and value with sizes that no flips explain.
+
+**Tests.** `Unsummed.ARandomReleaseIntoOneCellFinishes`. `Unsummed.NoNumberOfLikeFlipsIsKept` had set one value to five sizes in one step, which is just such a release. It now strikes five values.

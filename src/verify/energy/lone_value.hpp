@@ -1,0 +1,40 @@
+// Tells a flipped bit from a solver's own jump in one value, where no rank can be moved to another
+// machine. It does no I/O. See journal/damage-does-not-repeat.md.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+namespace sbx::run {
+
+/// A probe is a try that is thrown away. It scales the state by 1 plus this before the jump's step.
+/// A flip in an exponent multiplies a value, so its result grows with the state. A release does
+/// not.
+inline constexpr double kProbeShare = 0x1p-10;
+
+/// What has made a lone value.
+enum class Origin : std::uint8_t { unknown, to_probe, flip, solver };
+
+/// A value that a step has changed far more than any other.
+struct LoneValue {
+  std::int64_t step = 0;    ///< 0 if there is none.
+  std::uint64_t place = 0;  ///< Its array and index, and once it is located, its rank and machine.
+  double before = 0;
+  double after = 0;  ///< No note holds it.
+  /// With one bit of its exponent flipped back, if that makes its change like its neighbours'. Or
+  /// 0.
+  double mended = 0;
+  Origin origin = Origin::unknown;
+};
+
+/// The `mended` of the value at `index`.
+template <class T>
+double mended_value(std::span<const T> now, std::span<const T> before, std::size_t index);
+
+/// Whether two tries may have had the same value there, with one bit flipped.
+bool may_be_flips(const LoneValue& one, const LoneValue& other);
+
+/// What a probe has shown of `suspect`, by the lone value of its own step.
+Origin origin_by_probe(const LoneValue& suspect, const LoneValue& probed);
+
+}  // namespace sbx::run

@@ -8,6 +8,7 @@
 
 #include "base/assert.hpp"
 #include "base/serial.hpp"
+#include "comm/deferral.hpp"
 #include "comm/machines.hpp"
 #include "comm/sealed.hpp"
 #include "comm/tree_pass.hpp"
@@ -152,6 +153,7 @@ Request start_max(MPI_Comm comm, std::span<int> values) {
 }
 
 Communicator::Communicator(MPI_Comm parent) : shared_(make_shared_comm()) {
+  settle();
   start_collective(shared_, {}, "MPI_Comm_idup", [&](void*, MPI_Request* request) {
     return MPI_Comm_idup(parent, &shared_->comm, request);
   }).wait();
@@ -218,6 +220,7 @@ Communicator::Communicator(std::shared_ptr<SharedComm> shared, int first_tag)
 }
 
 Communicator Communicator::borrow(MPI_Comm parent) {
+  settle();  // A rank that has stopped at a complaint would not count these tags.
   Known& known = known_of(parent);
   for (const auto& shared : {known.own.lock(), known.lent}) {
     if (!shared || shared->tags_given > kPartingTag) continue;
@@ -299,7 +302,8 @@ void Reduction::wait() && {
   }
 }
 
-void Reduction::together(std::initializer_list<Reduction> all) {
+void Reduction::together(std::span<const Reduction> all) {
+  if (Deferral::carry(all)) return;
   std::vector<Sealed> parts;
   TreePass::Bytes cells;
   for (const Reduction& each : all) {
@@ -361,10 +365,14 @@ int job_size() {
   return size;
 }
 
-void Communicator::require_same(std::int64_t value, const std::string& rule) const {
+bool Communicator::is_same(std::uint64_t value) const {
   std::array highest{value, ~value};
-  start_all_reduce(std::span<std::int64_t>(highest), MPI_MAX).wait();
-  if (highest[0] != ~highest[1]) throw Error(Exit::bad_input, rule);
+  start_all_reduce(std::span<std::uint64_t>(highest), MPI_MAX).wait();
+  return highest[0] == ~highest[1];
+}
+
+void Communicator::require_same(std::int64_t value, const std::string& rule) const {
+  if (!is_same(value)) throw Error(Exit::bad_input, rule);
 }
 
 void Communicator::refuse_together(const std::string& complaint) const {
@@ -374,6 +382,10 @@ void Communicator::refuse_together(const std::string& complaint) const {
 void Communicator::spread(
     std::span<const std::byte> bytes, int root,
     const std::function<std::span<std::byte>(std::size_t bytes)>& make_room) const {
+  if (const auto carried = Deferral::carry(*this, bytes, root)) {
+    if (rank_ != root) std::ranges::copy(*carried, make_room(carried->size()).begin());
+    return;
+  }
   const Trees& trees = *shared_->trees;
   Header header;
   TreePass::Bytes message(kShortBytes);

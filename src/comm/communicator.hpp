@@ -64,12 +64,15 @@ class [[nodiscard]] Reduction {
   /// At once, along sbx's own tree, which has few hops.
   void wait() &&;
   /// The same for several on one communicator, in the time of one.
-  static void together(std::initializer_list<Reduction> all);
+  static void together(std::span<const Reduction> all);
+  static void together(std::initializer_list<Reduction> all) { together(std::span(all)); }
   /// In the background. That is MPI's, which also moves while a rank is in the client's MPI calls.
   /// The values change only when the request is seen done; until then it may be dropped.
   operator Request() &&;  // NOLINT(*-explicit-constructor,*-explicit-conversions)
 
  private:
+  friend class Deferral;
+
   const Communicator* comm_;
   std::span<std::byte> values_;
   MPI_Datatype type_;
@@ -165,6 +168,8 @@ class Communicator {
   void refuse_together(const std::string& complaint) const;
   [[nodiscard]] bool any(bool holds) const { return all_reduce(holds ? 1 : 0, MPI_MAX) > 0; }
   [[nodiscard]] bool all(bool holds) const { return !any(!holds); }
+  /// Whether all ranks give one value.
+  [[nodiscard]] bool is_same(std::uint64_t value) const;
   /// Throws `Exit::bad_input` with this `rule` unless all ranks give one value.
   void require_same(std::int64_t value, const std::string& rule) const;
   /// Not collective.

@@ -50,11 +50,19 @@ std::vector<int> cores_of_each_rank(const Communicator& comm, std::span<const in
   const auto own = std::bit_cast<Words>(base::own_cores());
   std::uint64_t words = own.size();
   while (words > 1 && own.at(words - 1) == 0) --words;
-  words = comm.all_reduce(words, MPI_MAX);
-  std::vector<std::uint64_t> sets(words * (std::ranges::max(machines) + 1));
-  const auto set_of = [&](int machine) { return std::span(sets).subspan(words * machine, words); };
-  std::copy_n(own.begin(), words, set_of(machines[comm.rank()]).begin());
-  comm.start_all_reduce(std::span(sets), MPI_BOR).wait();
+  // One word is enough for most machines, so the sets come along with their length.
+  std::size_t stride = 1;
+  std::vector<std::uint64_t> sets;
+  const auto set_of = [&](int machine) {
+    return std::span(sets).subspan(stride * machine, stride);
+  };
+  do {
+    if (!sets.empty()) stride = words;
+    sets.assign(stride * (std::ranges::max(machines) + 1), 0);
+    std::copy_n(own.begin(), stride, set_of(machines[comm.rank()]).begin());
+    Reduction::together({comm.start_all_reduce(std::span(sets), MPI_BOR),
+                         comm.start_all_reduce(std::span(&words, 1), MPI_MAX)});
+  } while (stride < words);
   std::vector<int> counts(machines.size());
   for (std::size_t rank = 0; rank < counts.size(); ++rank) {
     for (const std::uint64_t word : set_of(machines[rank])) counts[rank] += std::popcount(word);

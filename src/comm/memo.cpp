@@ -66,15 +66,20 @@ std::optional<Bytes> recall_or_take(const Communicator& comm, std::string_view t
   const auto [key, with_files, refusing] = sums;
   const Memo memo(topic, key);
   const std::optional<Bytes> own = memo.read();
-  const int holder = with_files == 0 || refusing > 0
-                         ? comm.size()
-                         : comm.all_reduce(own ? comm.rank() : comm.size(), MPI_MIN);
-  if (holder == comm.size()) {
-    memo.write(take());
-    return std::nullopt;
-  }
+  const bool may_ask = with_files > 0 && refusing == 0;
   Bytes bytes = own.value_or(Bytes());
-  comm.broadcast(bytes, holder);
+  // Rank 0 has it unless it is on a spare.
+  if (may_ask) comm.broadcast(bytes, 0);
+  if (!may_ask || bytes.empty()) {
+    const int holder =
+        may_ask ? comm.all_reduce(own ? comm.rank() : comm.size(), MPI_MIN) : comm.size();
+    if (holder == comm.size()) {
+      memo.write(take());
+      return std::nullopt;
+    }
+    bytes = own.value_or(Bytes());
+    comm.broadcast(bytes, holder);
+  }
   if (!own) memo.write(bytes);
   return bytes;
 }

@@ -9,6 +9,7 @@
 #include "base/arithmetic.hpp"
 #include "base/checksum.hpp"
 #include "base/parity.hpp"
+#include "comm/deferral.hpp"
 
 namespace sbx::run {
 namespace {
@@ -46,12 +47,12 @@ void DeclaredInputs::seal() {
     declared += fmt::format("{}{}", declared.empty() ? "the inputs " : ", ", name);
   }
   if (inputs_.empty()) declared = has_none_ ? "no_inputs" : "nothing";
-  const std::string first = comm_->broadcast(declared, 0);
-  comm_->refuse_together(
-      declared == first ? ""
-                        : fmt::format("rank 0 has declared {}, but rank {} {}. Call input on every "
-                                      "rank, with an empty array where it has no part of one",
-                                      first, comm_->rank(), declared));
+  comm::require_same_soon(*comm_, declared, [declared, rank = comm_->rank()](const auto& first) {
+    return fmt::format(
+        "rank 0 has declared {}, but rank {} {}. Call input on every rank, with an empty array "
+        "where it has no part of one",
+        first, rank, declared);
+  });
 }
 
 std::vector<InputDigest> DeclaredInputs::digests() const {

@@ -9,6 +9,8 @@
 
 #include "checkpoint/host/environment.hpp"
 
+#include "comm/deferral.hpp"
+
 namespace sbx::run {
 namespace {
 
@@ -51,7 +53,7 @@ void ThreadClaim::take(const comm::Communicator& comm, const CheckpointOptions& 
     }
     if (complaint.empty()) process().claims.insert(this);
   }
-  comm.refuse_together(complaint);
+  comm::refuse_soon(comm, complaint);
 }
 
 void ThreadClaim::release() {

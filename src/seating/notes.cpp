@@ -1,6 +1,7 @@
 #include "seating/notes.hpp"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <filesystem>
 #include <fstream>
@@ -79,14 +80,17 @@ Notes read_notes(const comm::Communicator& comm, bool is_keeper) {
     auto read = base::in_background([path] { return read_file(path); });
     if (read.wait_for(kPatience) == std::future_status::ready) own = read.get();
   }
-  const std::int64_t newest = comm.all_reduce(own.serial, MPI_MAX);
+  // The job's own notes come first, since a spare may bring a longer job's.
+  constexpr int kRankBits = 21;
+  constexpr std::int64_t kOfJob = std::int64_t{1} << 41;
+  const std::int64_t claim = std::clamp<std::int64_t>(own.serial, 0, kOfJob - 1) +
+                             (own.serial > 0 && own.job == pulse::job() ? kOfJob : 0);
+  std::array most{own.serial, (claim << kRankBits) + comm.rank()};
+  comm.start_all_reduce(std::span<std::int64_t>(most), MPI_MAX).wait();
+  const auto [newest, best] = most;
   if (newest == 0) return {};
   last_serial = std::max(last_serial.load(), newest);
-  // A spare may bring a longer job's notes.
-  const int is_of_job = own.serial > 0 && own.job == pulse::job() ? 1 : 0;
-  const std::int64_t claim = is_of_job == comm.all_reduce(is_of_job, MPI_MAX) ? own.serial : 0;
-  const bool is_best = claim == comm.all_reduce(claim, MPI_MAX);
-  comm.broadcast(own.notes, comm.all_reduce(is_best ? comm.rank() : 0, MPI_MAX));
+  comm.broadcast(own.notes, static_cast<int>(best % (1 << kRankBits)));
   return Serial::from_bytes<Notes>(own.notes, "seats");
 }
 

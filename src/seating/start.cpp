@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <mutex>
 
@@ -86,9 +87,20 @@ Notes plan_start(const comm::Communicator& comm, std::span<const int> machine_of
                  const Cuts& even, double cells, std::int64_t steps, double test_s) {
   const bool keeps = is_keeper(comm, machine_of_rank);
   const int own = machine_of_rank[comm.rank()];
-  const std::string job = comm.broadcast(pulse::job(), 0);
+  const auto digest_of = [](const std::string& text) {
+    return base::checksum(std::as_bytes(std::span(text)));
+  };
+  // Only rank 0's counts, and only its notes are kept.
+  const std::string job = pulse::job();
+  std::uint64_t job_digest = comm.rank() == 0 && !job.empty() ? digest_of(job) : 0;
+  std::vector<std::uint64_t> names(even.place.size());
+  names[own] = digest_of(comm::machine_name());
+  int follows_loss = base::environment_text(pulse::kSameLinksVariable) == "1" ? 1 : 0;
+  comm::Reduction::together({comm.start_all_reduce(std::span(names), MPI_BOR),
+                             comm.start_all_reduce(std::span(&job_digest, 1), MPI_BOR),
+                             comm.start_all_reduce(std::span(&follows_loss, 1), MPI_MIN)});
   Notes notes = read_notes(comm, keeps);
-  const bool is_same_job = !job.empty() && notes.job == job;
+  const bool is_same_job = digest_of(notes.job) == job_digest;
   const Start start = !notes.cuts.can_replace(even) ? Start::first
                       : is_same_job                 ? Start::restart
                                                     : Start::next_job;
@@ -97,12 +109,6 @@ Notes plan_start(const comm::Communicator& comm, std::span<const int> machine_of
   if (!is_same_job) notes.tries = {};
   notes.job = job;
 
-  std::vector<std::uint64_t> names(even.place.size());
-  const std::string name = comm::machine_name();
-  names[own] = base::checksum(std::as_bytes(std::span(name)));
-  int follows_loss = base::environment_text(pulse::kSameLinksVariable) == "1" ? 1 : 0;
-  comm::Reduction::together({comm.start_all_reduce(std::span(names), MPI_BOR),
-                             comm.start_all_reduce(std::span(&follows_loss, 1), MPI_MIN)});
   if (start == Start::restart && follows_loss > 0 && !notes.machines.empty()) {
     // A test would hold the whole job for a second, and hardly predicts a spare's steps.
     std::vector<double> tested_s(notes.machines.size());
@@ -136,14 +142,16 @@ std::vector<Box> fitted_boxes(const comm::Communicator& comm, const Index3& grid
                               const Options& options) {
   std::vector<Box> boxes(even.begin(), even.end());
   if (!is_whole_job(comm)) return boxes;
-  if (comm.all_reduce(own_notes() ? 1 : 0, MPI_MAX) > 0) {
+  std::array<std::int64_t, 2> least{own_notes() ? 0 : 1, options.steps};
+  comm.start_all_reduce(std::span<std::int64_t>(least), MPI_MIN).wait();
+  const auto [is_first_fit, steps] = least;
+  if (is_first_fit == 0) {
     const std::scoped_lock lock(process().mutex);
     return process().even == boxes ? process().fitted : boxes;
   }
   const auto cuts = cuts_of(grid, even, machine_of_rank);
   if (!cuts || !has_leeway(*cuts)) return boxes;
   const double cells = static_cast<double>(volume(grid)) / static_cast<double>(cuts->place.size());
-  const std::int64_t steps = comm.all_reduce(options.steps, MPI_MIN);
   const double test_s = kTestShare * kCell_s * cells * static_cast<double>(steps);
   if (cells < kLeastCells || test_s < kShortestTest_s) return boxes;
 

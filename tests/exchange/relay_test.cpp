@@ -13,7 +13,7 @@ namespace {
 
 std::optional<RelayRoutes> routes_for(const Index3& grid, const Options& options = {}) {
   const Context context(MPI_COMM_WORLD, options);
-  return plan_relay(context, agree_on(context.comm, Slabs(grid).layout, 4).layout, 4);
+  return RelayChoice(context, agree_on(context.comm, Slabs(grid).layout, 4).layout, 4).routes();
 }
 
 /// Pairs of gateways over all ranks, or 0 if raw blocks go directly.
@@ -49,7 +49,7 @@ bool relays_columns(int per_machine, int peers, std::int64_t values) {
     layout.send.push_back({to, i * values, extent, dense_strides(extent)});
     layout.receive.push_back({from, i * values, extent, dense_strides(extent)});
   }
-  return plan_relay(context, agree_on(context.comm, layout, 4).layout, 4).has_value();
+  return RelayChoice(context, agree_on(context.comm, layout, 4).layout, 4).routes().has_value();
 }
 
 TEST(Relay, LeavesLargerBlocksAloneWhereItWouldSaveFewMessages) {

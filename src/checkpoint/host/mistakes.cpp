@@ -7,6 +7,10 @@
 #include <map>
 #include <mutex>
 
+#include "comm/deferral.hpp"
+
+#include "base/checksum.hpp"
+
 namespace sbx::checkpoint {
 namespace {
 
@@ -39,9 +43,9 @@ std::string surplus(const std::vector<Item>& one, const std::vector<Item>& other
   return fmt::format("{}", fmt::join(texts, ", "));
 }
 
-}  // namespace
+std::uint64_t digest_of(const std::vector<Item>& items) { return base::checksum(to_bytes(items)); }
 
-std::vector<Item> require_same_items(const comm::Communicator& comm,
+std::vector<Item> compare_with_first(const comm::Communicator& comm,
                                      const std::vector<Item>& mine) {
   Buffer bytes = to_bytes(mine);
   comm.broadcast(bytes, 0);
@@ -55,6 +59,18 @@ std::vector<Item> require_same_items(const comm::Communicator& comm,
                         "items, of the same type and grid, also if its box is empty",
                         comm.rank(), only_mine, only_first));
   return first;
+}
+
+}  // namespace
+
+std::vector<Item> require_same_items(const comm::Communicator& comm,
+                                     const std::vector<Item>& mine) {
+  return comm.is_same(digest_of(mine)) ? mine : compare_with_first(comm, mine);
+}
+
+void require_same_items_soon(const comm::Communicator& comm, const std::vector<Item>& mine) {
+  comm::check_soon(comm, true, digest_of(mine),
+                   [mine](const comm::Communicator& ranks) { compare_with_first(ranks, mine); });
 }
 
 void require_no_overlap(const comm::Communicator& comm, const Wants& wants) {
@@ -78,7 +94,7 @@ void require_no_overlap(const comm::Communicator& comm, const Wants& wants) {
                               wants.items[i].name, other, comm.rank());
     }
   }
-  comm.refuse_together(complaint);
+  comm::refuse_soon(comm, complaint);
 }
 
 std::string note_use(const Roots& roots) {

@@ -146,14 +146,11 @@ bool same_blocks(const std::vector<Block>& a, const std::vector<Block>& b) {
   });
 }
 
-}  // namespace
-
-Agreed agree_on(const comm::Communicator& comm, const Layout& layout, int value_bytes,
-                Arrays arrays) {
-  Agreed agreed{layout, {}, {}};
+/// Makes `agreed.layout` what `Agreed` promises. Returns this rank's complaint, or nothing.
+std::string put_in_order(const comm::Communicator& comm, Agreed& agreed, Arrays arrays) {
   Layout& mine = agreed.layout;
+  MPI_Comm theirs = mine.comm == MPI_COMM_NULL ? comm.get() : mine.comm;
   mine.comm = MPI_COMM_NULL;
-  MPI_Comm theirs = layout.comm == MPI_COMM_NULL ? comm.get() : layout.comm;
   std::string complaint = normalise(mine.send, agreed.send, theirs, comm.get());
   if (complaint.empty()) complaint = normalise(mine.receive, agreed.receive, theirs, comm.get());
   if (complaint.empty() && arrays == Arrays::one_a_side && overlap(mine.receive)) {
@@ -161,31 +158,54 @@ Agreed agree_on(const comm::Communicator& comm, const Layout& layout, int value_
         "is received on top of another, so either could win. Boxes that overlap, such as those "
         "with a halo, have no reverse: make that plan from the boxes without it";
   }
-  if (!complaint.empty()) {
-    complaint = fmt::format("a block in the layout of rank {} {}", comm.rank(), complaint);
-  }
+  if (complaint.empty()) return {};
+  return fmt::format("a block in the layout of rank {} {}", comm.rank(), complaint);
+}
 
-  const int complaints = complaint.empty() ? 0 : 1;
-  std::uint64_t balance = 0;
-  if (complaint.empty()) {
-    for_each_belief(mine, comm.rank(), value_bytes,
-                    [&](int, std::uint64_t one) { balance ^= one; });
-    agreed.grid = own_grid(mine);
+/// Of each, the ranks find the largest.
+struct Figures {
+  Index3 grid{};
+  std::int64_t sent = 0;
+  std::int64_t complains = 0;
+};
+
+}  // namespace
+
+std::vector<Agreed> agree_on(const comm::Communicator& comm, std::vector<Proposal> proposals) {
+  const std::size_t count = proposals.size();
+  std::vector<Agreed> all(count);
+  std::vector<std::string> complaints(count);
+  std::vector<std::uint64_t> balances(count);
+  std::vector<Figures> figures(count);
+  for (std::size_t i = 0; i < count; ++i) {
+    const Layout& mine = all[i].layout = std::move(proposals[i].layout);
+    complaints[i] = put_in_order(comm, all[i], proposals[i].arrays);
+    figures[i].complains = complaints[i].empty() ? 0 : 1;
+    if (!complaints[i].empty()) continue;
+    for_each_belief(mine, comm.rank(), proposals[i].value_bytes,
+                    [&](int, std::uint64_t one) { balances[i] ^= one; });
+    figures[i].grid = own_grid(mine);
     for (const Block& block : mine.send)
-      agreed.most_sent += block.peer == comm.rank() ? 0 : volume(block.extent);
+      figures[i].sent += block.peer == comm.rank() ? 0 : volume(block.extent);
   }
-  std::array<std::int64_t, 5> most{agreed.grid[0], agreed.grid[1], agreed.grid[2], agreed.most_sent,
-                                   complaints};
-  comm::Reduction::together({comm.start_all_reduce(std::span(&balance, 1), MPI_BXOR),
-                             comm.start_all_reduce(std::span<std::int64_t>(most), MPI_MAX)});
-  if (most.back() > 0) comm.refuse_together(complaint);
-  if (balance != 0) {
-    const int misled = first_misled_rank(comm, mine, value_bytes);
-    comm.refuse_together(mismatch_complaint(comm, mine, value_bytes, misled));
+  comm::Reduction::together(
+      {comm.start_all_reduce(std::span(balances), MPI_BXOR),
+       {comm, std::as_writable_bytes(std::span(figures)), MPI_INT64_T, MPI_MAX}});
+  for (std::size_t i = 0; i < count; ++i) {
+    if (figures[i].complains > 0) comm.refuse_together(complaints[i]);
+    if (const int value_bytes = proposals[i].value_bytes; balances[i] != 0) {
+      const int misled = first_misled_rank(comm, all[i].layout, value_bytes);
+      comm.refuse_together(mismatch_complaint(comm, all[i].layout, value_bytes, misled));
+    }
+    all[i].grid = figures[i].grid;
+    all[i].most_sent = figures[i].sent;
   }
-  agreed.grid = {most[0], most[1], most[2]};
-  agreed.most_sent = most[3];
-  return agreed;
+  return all;
+}
+
+Agreed agree_on(const comm::Communicator& comm, const Layout& layout, int value_bytes,
+                Arrays arrays) {
+  return std::move(agree_on(comm, {Proposal{layout, value_bytes, arrays}}).front());
 }
 
 Agreed in_order(const comm::Communicator& comm, const Layout& layout) {

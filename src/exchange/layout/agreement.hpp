@@ -28,7 +28,14 @@ struct Agreed {
 
 enum class Arrays : std::uint8_t { one_a_side, one_each };
 
+struct Proposal {
+  Layout layout;
+  int value_bytes = 0;
+  Arrays arrays = Arrays::one_a_side;
+};
+
 /// Collective. Checks that each block is sound and that both of its ends agree on it.
+std::vector<Agreed> agree_on(const comm::Communicator& comm, std::vector<Proposal> proposals);
 Agreed agree_on(const comm::Communicator& comm, const Layout& layout, int value_bytes,
                 Arrays arrays = Arrays::one_a_side);
 

@@ -38,7 +38,9 @@ bool has_test_noise(Pipeline* plan) {
 std::unique_ptr<Pipeline> scripted_plan(Planner& planner, Blueprint blueprint) {
   auto coders = blueprint.value_bytes == sizeof(float) ? coders_of<float>(nullptr)
                                                        : coders_of<double>(nullptr);
-  auto plan = planner.plan(std::move(blueprint), std::move(coders));
+  std::vector<Planner::Order> order;
+  order.push_back({std::move(blueprint), std::move(coders)});
+  auto plan = std::move(planner.plan(std::move(order)).front());
   plan->framer().account().scripted = true;
   return plan;
 }

@@ -3,9 +3,11 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <climits>
 #include <memory>
 
 #include "base/cores.hpp"
+#include "comm/deferral.hpp"
 #include "comm/machines.hpp"
 #include "run/access.hpp"
 #include "spectral/fft/star/plane.hpp"
@@ -18,14 +20,14 @@ std::int64_t band_bytes(const std::array<Range, 2>& block) {
   return star::Plane<float>::values(block[kX].size, block[kY].size) * std::int64_t{sizeof(float)};
 }
 
-/// As many as the client has, if each gets a core and a band. The same on every rank.
-int count_threads(const comm::Communicator& comm, std::span<const int> machines,
-                  std::span<const int> cores, std::int64_t bands) {
-  const cpu_set_t own = base::own_cores();
-  const auto share = cores[comm.rank()] / std::ranges::count(machines, machines[comm.rank()]);
-  const auto most =
-      std::min<std::int64_t>({base::threads_of_client(), CPU_COUNT(&own), share, bands});
-  return comm.all_reduce(std::max(static_cast<int>(most), 1), MPI_MIN);
+/// The least share of its machine's `cores` that any rank has.
+int least_share(std::span<const int> machines, std::span<const int> cores) {
+  std::vector<int> ranks(std::ranges::max(machines) + 1);
+  for (const int machine : machines) ++ranks[machine];
+  int least = INT_MAX;
+  for (std::size_t rank = 0; rank < machines.size(); ++rank)
+    least = std::min(least, cores[rank] / ranks[machines[rank]]);
+  return least;
 }
 
 /// A machine's ranks that have no box go with its first block, lest they poll on its cores.
@@ -56,8 +58,13 @@ HomeArrays::HomeArrays(Run& run, const Mesh& boxes, std::int64_t bands, std::int
       own_bytes_(own_bytes) {
   const auto& comm = run::comm_of(run);
   const auto machines = comm::machine_of_each_rank(comm);
+  // As many threads as each rank's client has, if each gets a core and a band.
+  const cpu_set_t own = base::own_cores();
+  const auto wish = std::make_shared<std::int64_t>(
+      std::min<std::int64_t>({base::threads_of_client(), CPU_COUNT(&own), bands}));
+  comm::reduce_soon(comm, std::vector{*wish}, MPI_MIN, [wish](auto& least) { *wish = least[0]; });
   auto cores = comm::cores_of_each_rank(comm, machines);
-  const int threads = count_threads(comm, machines, cores, bands);
+  const int threads = std::max(std::min(static_cast<int>(*wish), least_share(machines, cores)), 1);
   for (int& count : cores) count /= threads;
   joined_ = Blocks::joined(boxes, machines, cores, bands / threads);
   joined_.threads = apart_.threads = threads;
@@ -79,6 +86,7 @@ const Blocks& HomeArrays::share(std::size_t fields) {
   own_bytes_ = std::max(own_bytes_, star_bytes_);
   if (!joined_.joins_any()) return apart_;
   const auto& comm = run::comm_of(*run_);
+  comm::settle();  // A window waits for the mates.
   const bool shares_cores = !block_ || joined_.workers[*block_] != mates_;
   if (!barriers_) barriers_ = comm::Barriers::make(comm, mates_, kBarriers, shares_cores);
   private_.clear();

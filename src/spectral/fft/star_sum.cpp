@@ -36,7 +36,9 @@ StarSum<R>::StarSum(Run& run, const Domain& domain, const Mesh& mesh,
       real_(real),
       waits_(&waits),
       arrays_(run, mesh, star::Strips<R>{domain.grid[kZ], real}.count(), 0, waits),
-      blocks_(star::Star<R>::blocks_for(run, terms_, domain_, arrays_)),
+      blocks_(run::comm_of(run).all(star::Star<R>::fits(terms_, domain_, arrays_))
+                  ? star::Star<R>::blocks_for(terms_, domain_, arrays_)
+                  : nullptr),
       along_z_(sides_of_pencil(arrays_.apart(), run::comm_of(run).rank()), domain_.grid[kZ], real) {
 }
 

@@ -3,7 +3,7 @@
     python3 -m bench.machines.record FOLDER RECORD.tar.xz \\
         sbx node ... --store FOLDER/store -- sbx-wave ... --out FOLDER/out
 
-It needs only Python's own library.
+It needs only Python's own library. A resume with the same FOLDER adds to the record.
 """
 import argparse
 import csv
@@ -19,7 +19,8 @@ from pathlib import Path
 from bench.machines.counters import Counters
 
 SAMPLE_S = 0.5
-MOST_STEPS = 400
+MOST_STEPS = 1000
+OWN_STAGES = ["sh", "-c", 'SBX_STAGES=$SBX_STAGES/$SBX_JOB-$SBX_INCARNATION exec "$@"', "sh"]
 PACKED = ("log", "exit", "counters.json", "steps.json", "milestones.jsonl")
 FOR_THE_CHECKER = ("history/*", "store/events.jsonl")
 RESULTS = ("out/summary.json", "out/energy.csv", "out/traces.npy", "store/events.jsonl")
@@ -29,7 +30,7 @@ LONG_EVENTS = ("progress", "traces_audited", "machines_timed")
 def sample(program: str, done: threading.Event, changes: dict[str, list[int]]) -> None:
     """Differences pack far better than the counts do. Those of the time sum to the true time."""
     counters = Counters(program)
-    last = counters.read() | {"time": 0}
+    last = counters.read() | {"time": sum(changes.get("time", ()))}
     while not done.wait(SAMPLE_S):
         now = counters.read()
         for name, count in now.items():
@@ -38,28 +39,30 @@ def sample(program: str, done: threading.Event, changes: dict[str, list[int]]) -
 
 
 def last_steps(folder: Path) -> dict[str, list[int]]:
-    """The newest start's last steps, summed over the machine's ranks, in ms and kB.
+    """The last steps, summed over the machine's ranks, in ms and kB, with `time_s` as differences.
 
-    `time_s` and `cpu_s` become differences. Ranks that only an earlier start had are left out.
+    A start that was killed lacks the 50 steps or so that its ranks had not yet written.
     """
-    files = [list(csv.DictReader(file.read_text().split("\n")[:-1]))
-             for file in folder.glob("stages/stages-*.csv")]
-    newest = max((float(rows[0]["time_s"]) for rows in files if rows), default=0)
-    ranks = [rows for rows in files if rows and float(rows[-1]["time_s"]) >= newest]
-    steps = list(zip(*ranks))[-MOST_STEPS:]
-    if not steps:
-        return {}
+    columns: dict[str, list[int]] = {}
+    for start in sorted(folder.glob("stages/*"), key=lambda start: start.stat().st_mtime):
+        ranks = [list(csv.DictReader(file.read_text().split("\n")[:-1]))
+                 for file in start.glob("stages-*.csv")]
+        steps = list(zip(*ranks))
+        if not steps:
+            continue
+        scales = {"step": 1 / len(ranks), "time_s": 1e3 / len(ranks), "bytes_raw": 1e-3,
+                  "bytes_sent": 1e-3}
+        own = {name: [round(scales.get(name, 1e3) * sum(float(row[name]) for row in rows))
+                      for rows in steps] for name in ranks[0][0] if name != "machine"}
+        own |= {"cpu_s": differences(own["cpu_s"]), "ranks": [len(ranks)] * len(steps),
+                "first": [1] + [0] * (len(steps) - 1)}
+        for name, column in own.items():
+            columns[name] = (columns.get(name, []) + column)[-MOST_STEPS:]
+    return columns and columns | {"time_s": differences(columns["time_s"])}
 
-    def column(name: str, scale: float) -> list[int]:
-        return [round(scale * sum(float(row[name]) for row in rows)) for rows in steps]
 
-    scales = {"step": 1 / len(ranks), "time_s": 1e3 / len(ranks), "bytes_raw": 1e-3,
-              "bytes_sent": 1e-3}
-    columns = {name: column(name, scales.get(name, 1e3)) for name in ranks[0][0]
-               if name != "machine"}
-    for name in "time_s", "cpu_s":
-        columns[name] = [now - last for last, now in zip([0, *columns[name]], columns[name])]
-    return columns | {"ranks": [len(ranks)] * len(steps)}
+def differences(counts: list[int]) -> list[int]:
+    return [now - last for last, now in zip([0, *counts], counts)]
 
 
 def short_events(folder: Path) -> str:
@@ -84,15 +87,17 @@ def main() -> int:
     parser.add_argument("command", nargs=argparse.REMAINDER)
     given = parser.parse_args()
     folder = given.folder
-    folder.mkdir(parents=True)
+    folder.mkdir(parents=True, exist_ok=True)
 
     done = threading.Event()
-    changes: dict[str, list[int]] = {}
-    program = given.command[given.command.index("--") + 1]
+    counted = folder / "counters.json"
+    changes: dict[str, list[int]] = json.loads(counted.read_text()) if counted.exists() else {}
+    at = given.command.index("--") + 1
+    program, command = given.command[at], [*given.command[:at], *OWN_STAGES, *given.command[at:]]
     sampler = threading.Thread(target=sample, daemon=True, args=(program, done, changes))
     sampler.start()
-    with open(folder / "log", "w", buffering=1) as log, subprocess.Popen(
-            given.command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace",
+    with open(folder / "log", "a", buffering=1) as log, subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace",
             env={**os.environ, "SBX_STAGES": str(folder / "stages")}) as node:
         log.write(f"{time.time():.2f} begun\n")
         for line in node.stdout or ():
@@ -102,7 +107,7 @@ def main() -> int:
     sampler.join()
 
     (folder / "exit").write_text(f"{node.returncode}\n")
-    (folder / "counters.json").write_text(json.dumps(changes))
+    counted.write_text(json.dumps(changes))
     (folder / "steps.json").write_text(json.dumps(last_steps(folder)))
     (folder / "milestones.jsonl").write_text(short_events(folder))
     if (folder / RESULTS[0]).exists():

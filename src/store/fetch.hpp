@@ -48,11 +48,6 @@ struct Fetched {
   static auto fields(auto& s) { return std::tie(s.files, s.witnesses, s.rescued); }
 };
 
-/// Whether none of the other members has a store of the run. They are not read if they outnumber
-/// `own_members`, and that gives false. Throws if one cannot be read.
-bool is_on_no_other_member(const Store& own, const Members& members, std::uint64_t run,
-                           const std::vector<int>& own_members);
-
 /// Adds them to `own`, which is the store of the output `folder`, with what the nodes have rescued.
 Fetched fetch_run(const Store& own, const Path& folder, const Members& members,
                   const Wanted& wanted);

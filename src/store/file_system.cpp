@@ -24,6 +24,29 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// NFS gives ESTALE for what another host has removed, but also for all on a mount that is lost.
+/// So it becomes ENOENT only where a folder above can be read, and lacks the name.
+std::error_code settled(const std::error_code& error, const Path& path) {
+  if (error.value() != ESTALE || !path.has_relative_path()) return error;
+  std::error_code above;
+  for (fs::directory_iterator entry(fs::absolute(path).parent_path(), above);
+       !above && entry != fs::directory_iterator(); entry.increment(above)) {
+    if (entry->path().filename() == path.filename()) return error;
+  }
+  if (above && !is_gone(settled(above, fs::absolute(path).parent_path()))) return error;
+  return std::make_error_code(std::errc::no_such_file_or_directory);
+}
+
+/// For a call that throws its own errors about `path`.
+template <class Call>
+void settling(const Path& path, const Call& call) try {
+  call();
+} catch (const std::system_error& error) {
+  if (const auto code = settled(error.code(), path); code != error.code())
+    throw std::system_error(code, path.string());
+  throw;
+}
+
 class File {
  public:
   File(const Path& path, int flags)
@@ -43,7 +66,8 @@ class File {
   }
 
   [[noreturn]] void fail(const std::string& verb, int code = errno) const {
-    throw std::system_error(code, std::generic_category(), "cannot " + verb + " " + path_.string());
+    throw std::system_error(settled({code, std::generic_category()}, path_),
+                            "cannot " + verb + " " + path_.string());
   }
 
  private:
@@ -67,7 +91,7 @@ class PosixFileSystem final : public FileSystem {
                                        const std::function<void()>& on_name) override {
     std::error_code error;
     const fs::directory_iterator entries(folder, error);
-    if (error && !is_gone(error)) {
+    if (error && !is_gone(settled(error, folder))) {
       throw std::system_error(error, "cannot list " + folder.string());
     }
     std::vector<std::string> names;
@@ -125,15 +149,19 @@ class PosixFileSystem final : public FileSystem {
 
   void make_folder(const Path& folder) override { base::make_folders(folder, store_); }
 
-  void sync_folder(const Path& folder) override { base::sync_folder(folder); }
+  void sync_folder(const Path& folder) override {
+    settling(folder, [&] { base::sync_folder(folder); });
+  }
 
-  void rename(const Path& from, const Path& to) override { fs::rename(from, to); }
+  void rename(const Path& from, const Path& to) override {
+    settling(from, [&] { fs::rename(from, to); });
+  }
 
   void link(const Path& file, const Path& name) override {
     std::error_code refused;
     fs::create_hard_link(file, name, refused);
     if (!refused) return;
-    fs::copy_file(file, name);
+    settling(file, [&] { fs::copy_file(file, name); });
     const File copy(name, O_RDONLY);
     if (::fsync(copy.get()) != 0) copy.fail("sync");
   }
@@ -141,7 +169,8 @@ class PosixFileSystem final : public FileSystem {
   void remove(const Path& path) override {
     std::error_code error;
     fs::remove(path, error);
-    if (error && !is_gone(error)) throw std::system_error(error, "cannot remove " + path.string());
+    if (error && !is_gone(settled(error, path)))
+      throw std::system_error(error, "cannot remove " + path.string());
   }
 
   std::optional<Inode> inode_of(const Path& folder) override {
@@ -195,9 +224,7 @@ class PosixFileSystem final : public FileSystem {
 
 }  // namespace
 
-bool is_gone(const std::error_code& error) {
-  return error.value() == ENOENT || error.value() == ESTALE;
-}
+bool is_gone(const std::error_code& error) { return error.value() == ENOENT; }
 
 bool is_full(const std::error_code& error) {
   return error.value() == ENOSPC || error.value() == EDQUOT;

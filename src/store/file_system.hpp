@@ -81,7 +81,7 @@ class FileSystem {
   }
 };
 
-/// Whether a call failed because its file or folder is not there. NFS has a code of its own for it.
+/// Whether a call failed because its file or folder is not there.
 bool is_gone(const std::error_code& error);
 
 /// Whether it failed for lack of room, on a disk that may be sound.

@@ -32,7 +32,8 @@ auto retrying(const Work& work) {
     try {
       return work();
     } catch (const std::system_error& error) {
-      const bool raced = is_gone(error.code()) || error.code() == std::errc::directory_not_empty ||
+      const bool raced = is_gone(error.code()) || error.code().value() == ESTALE ||
+                         error.code() == std::errc::directory_not_empty ||
                          error.code() == std::errc::file_exists;
       if (!raced || attempts_left == 0) throw;
     }

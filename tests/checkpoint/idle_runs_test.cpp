@@ -225,14 +225,12 @@ class IdleMembers final : public Members {
   std::set<int> idle_;
 };
 
-TEST(IdleRuns, LoseTheirRescuedCopiesOnlyOnceNoMemberHasTheirStore) {
+TEST(IdleRuns, KeepTheirRescuedCopiesWhileNoStoreOfTheirsIsInSight) {
   after_a_shot({0}, 6, [](History& history) {
     history.lose_faster_than_restarts({0, 3});
     const std::int64_t rescued = count_rescued(history.site);
     ASSERT_GT(rescued, 0);
     const int idle = std::exchange(history.plan.machines[1], history.take_spare());
-    const std::int64_t on_idle =
-        std::ssize(list_rescued(history.site.machines[idle].disk, "/a/store"));
     for (const int machine : history.plan.machines) {
       Disk& disk = history.site.machines[machine].disk;
       if (!disk.list(kFinishedStore).empty()) disk.rename(kFinishedStore, "/a/deleted");
@@ -244,7 +242,7 @@ TEST(IdleRuns, LoseTheirRescuedCopiesOnlyOnceNoMemberHasTheirStore) {
           history.site, member == Idle::answers ? std::set{idle} : std::set<int>());
       history.plan.settings.absent_members = member == Idle::is_away ? 1 : 0;
       history.run(history.plan_of("/a/store"));
-      EXPECT_EQ(count_rescued(history.site), member == Idle::has_left ? on_idle : rescued);
+      EXPECT_EQ(count_rescued(history.site), rescued);
     }
   });
 }

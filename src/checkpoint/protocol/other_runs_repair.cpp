@@ -474,11 +474,9 @@ Task<> OtherRuns::tidy_rescued(std::set<SetId> spared) {
   co_await drop_rescued(cluster_->run(), is_needless);
   if (!has_others) co_return;
   const std::vector<Stores> runs = co_await list();
-  std::set<std::uint64_t> storeless;
-  for (const auto& run : rescued_) storeless.insert(run.first);
-  storeless.erase(cluster_->run());
   for (const Stores& stores : runs) {
-    if (storeless.erase(stores.begin()->second.address.owner.run()) == 0) continue;
+    const std::uint64_t run = stores.begin()->second.address.owner.run();
+    if (run == cluster_->run() || !rescued_.contains(run)) continue;
     try {
       const std::optional<Opened> other = co_await open(stores);
       if (other && other->is_at_rest()) co_await drop_needless_rescued(*other);
@@ -486,19 +484,6 @@ Task<> OtherRuns::tidy_rescued(std::set<SetId> spared) {
       cluster_->world().say(
           fmt::format("the run of {} keeps spare copies: {}", folder_of(stores), error.what()));
     }
-  }
-  if (!cluster_->settings().shares_stores || !cluster_->keepers_of_failed_disks().empty())
-    co_return;
-  // A member that is away may have the last store of a run that seems deleted.
-  if (cluster_->settings().absent_members > 0) co_return;
-  const IsNeedless always = [](int /*machine*/, const PieceId& /*piece*/) { return true; };
-  for (const std::uint64_t run : storeless) {
-    request::AskDeleted ask{run};
-    for (const Machine& machine : cluster_->placement().machines())
-      ask.own_members.push_back(machine.member);
-    auto round = cluster_->calls().ask_all(std::vector(1, 0), ask, cluster_->deadline_s());
-    const auto replies = co_await round;
-    if (replies.front().value) co_await drop_rescued(run, always);
   }
 }
 

@@ -58,7 +58,6 @@ Models that made or tested those fixes read these in the code. None has a script
 - A replaced disk that fails again between two shots may not be tended.
 - A job that shares a few machines with another's finished shot copies all of it, and rewrites its roster.
 - Two machines with no shared mount may each mend an archive of their own, and give 0.
-- `is_gone` takes ESTALE for absence, so a stale store can look empty.
 - A purge by age takes the archive's pieces of step 0, which later checkpoints need.
 
 **At the limits**

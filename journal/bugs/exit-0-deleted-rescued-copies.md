@@ -17,3 +17,7 @@ The tests are `IdleRuns.TakeInWhatTheNodesHaveRescued` and `test_a_piece_that_on
 A team's ranks cannot reach another team's disks, so the nodes now keep its copies on its own machines (`Mending.KeepsATeamsCopiesWhereItsRanksCanTakeOrDropThem`). Only a team with no machine left to take one still leaves it elsewhere.
 
 A model that tested the dropping of a deleted run's copies lost a shot by it, since the last store was on a member that was switched off (`reboot_drops_a_shots_rescued_copies`). Nothing is dropped now while a member is absent, and the same test holds that.
+
+A further model tester lost the shot in two more ways: by a job with a shorter `--members` (`small_job_drops_a_shots_rescued_copies`), and by a last store that gave EIO (`read_error_drops_a_shots_rescued_copies`).
+All three losses took a store that was out of sight for a deleted one, and no job can tell the two apart. So **that fix is undone:** a run with no store in sight keeps its rescued copies (`IdleRuns.KeepTheirRescuedCopiesWhileNoStoreOfTheirsIsInSight`).
+The manual's steps for deleting a run now name that folder too. `rescued_copies_of_a_deleted_run_stay` follows the old steps, and fails again. It leaves at most the pieces of the machines that were lost since the run's last start.

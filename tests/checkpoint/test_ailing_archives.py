@@ -43,6 +43,14 @@ KILL = """int rename(const char *from, const char *to) {
     if (is_hit(0, from)) raise(SIGKILL);
     return REAL(rename)(from, to); }"""
 
+# Takes the code, and when to give it.
+OPENING = """#define OPEN(call, fails) __auto_type got = call; int error = errno; \\
+        if (is_hit(0, path) && (%s)) return errno = %s, fails; return errno = error, got;
+    int open(const char *path, int flags, int mode) { OPEN(REAL(open)(path, flags, mode), -1) }
+    int openat(int at, const char *path, int flags, int mode) {
+        OPEN(REAL(openat)(at, path, flags, mode), -1) }
+    DIR *opendir(const char *path) { OPEN(REAL(opendir)(path), NULL) }"""
+
 
 def ail(root: Path, monkeypatch: pytest.MonkeyPatch, pattern: object, call: str) -> None:
     preload(root, monkeypatch, SHIM % (pattern, call))
@@ -132,3 +140,31 @@ def test_a_start_that_is_killed_as_it_signs_the_archive_binds_no_machines(
         ail(tmp_path, patch, "*/archives/first/*/roster.*", KILL)
         start(ON + SHOTS, tmp_path, "012", "first", machines=3, code=137)
     start(ON + SHOTS, tmp_path, "034", "first", machines=3)
+
+
+@pytest.mark.parametrize("error", ["EIO", "ESTALE"])
+def test_stores_that_fail_before_the_jobs_end_hide_no_unarchived_result(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, error: str) -> None:
+    ail(tmp_path, monkeypatch, "*stores*", OPENING % ('access("outage", F_OK) == 0', error))
+    program = SHOTS + """
+    comm.Barrier(), Path("outage").touch()"""
+    assert "stores cannot be read" in start(program, tmp_path, "blocked", code=70).stderr
+
+
+def test_a_stale_archive_is_no_empty_one(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    start(SHOTS, tmp_path, "first")
+    for folder in "stores", "first":
+        shutil.rmtree(tmp_path / folder)
+    ail(tmp_path, monkeypatch, "*archives*", OPENING % ("1", "ESTALE"))
+    start(SHOTS, tmp_path, "first", code=70)
+    assert not list(tmp_path.glob("stores/**/*.piece"))
+
+
+def test_a_stale_name_that_its_folder_lacks_is_absent(tmp_path: Path,
+                                                      monkeypatch: pytest.MonkeyPatch) -> None:
+    """So NFS answers for what another host has removed."""
+    removed = "error == ENOENT && access(path, F_OK) != 0"
+    with monkeypatch.context() as patch:
+        ail(tmp_path, patch, "*archives/*", OPENING % (removed, "ESTALE"))
+        start(SHOTS, tmp_path, "first")
+    assert archived_step(tmp_path, "archives/first") == 20

@@ -31,4 +31,21 @@ We logged a digest of every `MPI_Alltoallv` of Incompact3d 4.1, in 22 steps of i
 **Tests.** `UnderBlockBounds.*`, `Takeover.AStepOfANewKindLendsNoPlanToItsLaterCalls` and `test_a_table_in_a_fields_place_is_exact`.
 
 **A second opinion.** A model that tried to refute the argument above could not, for a table that replaces a field's call in a step of the usual shape. But `table_gets_a_fields_noise` has a step with one call too many, which sbx sees before the step ends.
-It could then go back to the last checkpoint and take that step exactly. That is not built, and the script stays among the known issues. Each new odd step would cost a restart, and a run with no checkpoints all its steps.
+
+**A table that is new.** That script, by a model tester, was off by the block's bound with exit code 0. Two things mend it.
+
+- *The course of a place.* Each rank keeps 32 sums, with random signs, of what it sent there in the last two steps. A call is exact if the square of its change is over nine times the usual plus 1% of its values', unless it goes on from another place with its arguments. The ranks add these up in the vote that the call has anyway, and a swap's sender decides alone. That spares a new table in a step of the usual shape too, if the field moves smoothly.
+- *Going back.* The script's field changes wholly in each step, so no table shows beside it. If all noisy calls with some arguments are like that, and the step turns out to have more of them than the script, the run goes back and takes that step exactly. It restarts under sbx's launchers, and else takes a second pass. It does so three times at most, and not for swaps.
+
+| Not chosen | Why |
+| --- | --- |
+| Go back for every step with an extra call | A solver's diagnostics make such steps all along, and those of its last step would double the run |
+| After that, keep such places exact for good | An iterative solver with a varying count of calls would lose its compression |
+| A digest that is blind to order | It spares only a table that is shifted within a rank, which the two rules above spare too, and is a slower pass in every call. Not built |
+| 128 samples of each call, held to its own place alone, and going back if any place is unsteady | I built that first. A spectrum lies in a few values, which the samples missed, and an extra call moves all later ones. A Taylor-Green vortex at 32^3, with an extra transpose in every tenth step, started over in step 5 and lost the compression of about 9% of its calls. Now 5 to 7 of its 2,328 go exact, and it never goes back |
+| Judge the change as a share of the values | A standing wave would go exact whenever it passes through 0 |
+
+It costs one more pass over what a call sends, 600 bytes for each place, a vote of 112 bytes in place of 24, and one more sum in a step that leaves its script. A sudden change of a field sends one or two calls twice. In the test, a smooth field takes 60 steps for 60, and one that changes wholly takes 92.
+The argument above still holds for a table that is much like the field that it replaces.
+
+**Tests.** `UnderBlockBounds.ANewTableThatReplacesAFieldIsExact`, `UnderBlockBounds.FieldsThatAnExtraCallHasMovedKeepTheirNoise`, `test_a_new_table_before_a_field_is_exact` and `Remedy.ThreeOddStepsAreTakenAgain`.

@@ -148,6 +148,10 @@ Request start_sum(MPI_Comm comm, std::span<int> values) {
   return start_reduction(nullptr, comm, std::as_writable_bytes(values), MPI_INT, MPI_SUM);
 }
 
+Request start_sum(MPI_Comm comm, std::span<double> values) {
+  return start_reduction(nullptr, comm, std::as_writable_bytes(values), MPI_DOUBLE, MPI_SUM);
+}
+
 Request start_max(MPI_Comm comm, std::span<int> values) {
   return start_reduction(nullptr, comm, std::as_writable_bytes(values), MPI_INT, MPI_MAX);
 }

@@ -49,6 +49,7 @@ struct Envelope {
 
 /// In place, on a communicator of the client's, which must outlive the request.
 Request start_sum(MPI_Comm comm, std::span<int> values);
+Request start_sum(MPI_Comm comm, std::span<double> values);
 Request start_max(MPI_Comm comm, std::span<int> values);
 
 class Communicator;

@@ -29,7 +29,7 @@ class BlockBounds {
   [[nodiscard]] const std::string& why_some_are_exact() const { return why_some_are_exact_; }
 
   /// Takes a real step, also if no bound is set. A use is exact the first time that it comes.
-  void step(const std::function<void()>& work);
+  void step(const std::function<void()>& work, bool is_exact);
 
  private:
   exchange::Exchanger* exchanger_;

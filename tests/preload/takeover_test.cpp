@@ -221,6 +221,19 @@ TEST_P(UnderBlockBounds, ATableIsExactInAnyPlace) {
   EXPECT_EQ(step({++field, kTable}), (std::vector{true, false}));
 }
 
+TEST_P(UnderBlockBounds, ANewTableThatReplacesAFieldIsExact) {
+  for (int n = 0; n < 6; ++n) step({n});
+  EXPECT_EQ(step({-25}), std::vector{false});
+  EXPECT_EQ(step({7}), std::vector{true});
+  EXPECT_EQ(step({-15, 8}), (std::vector{false, false}));
+  EXPECT_FALSE(exchanger.may_have_misplaced_noise());
+}
+
+TEST_P(UnderBlockBounds, FieldsThatAnExtraCallHasMovedKeepTheirNoise) {
+  for (int n = 0; n < 6; ++n) step({n, n + 20, n + 40});
+  EXPECT_EQ(step({-10, 6, 26, 46}), (std::vector{false, true, true, false}));
+}
+
 TEST_P(UnderBlockBounds, TablesThatTakeTurnsInOnePlaceAreExact) {
   for (int n = 0; n < 12; ++n) EXPECT_EQ(step({n, -1 - n % 3}), (std::vector{n > 2, false})) << n;
 }

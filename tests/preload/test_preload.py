@@ -231,6 +231,40 @@ def test_a_table_in_a_fields_place_is_exact(tmp_path: Path, tests: str) -> None:
     mpirun([PYTHON, "-c", PRELUDE + program, tmp_path, tests], (1, 1), env=PRELOAD)
 
 
+# The field swings by `pace` radians a step. Steps 10 and 20 first send a new table in its place.
+NEW_TABLES = """
+    u, errors = np.zeros((2, 16, 32, 32), np.float32)
+    wave = np.sin(0.01 * np.arange(u.size, dtype=u.dtype)).reshape(u.shape)
+    pace, taken, lossy = float(words[0]), [], []
+    def error_of(sent):
+        comm.Alltoall(sent, got := np.empty_like(sent))
+        return abs(got - np.concatenate([sent[8 * comm.rank:][:8]] * 2))
+    def step(n):
+        taken.append(n)
+        if n in (10, 20):
+            errors[...] += error_of(np.cos(n * wave))
+        u[...] = wave * np.float32(np.cos(pace * n))
+        lossy.append(error_of(u).any())
+    with sbx.exit_on_error(), sbx.Run(comm, steps=60, compress="always", block_tolerance=1e-3,
+                                      progress=False, checkpoint_every_steps=4) as run:
+        for name, array in ("u", u), ("errors", errors):
+            run.protect_field(name, array, (32, 32, 32), ((16 * comm.rank, 0, 0), u.shape))
+        run.no_inputs()
+        run.no_test_steps()
+        run.solve(step)
+    assert not errors.any() and all(lossy[-35:]), lossy
+    if comm.rank == 0:
+        print(len(taken))"""
+
+
+@needs_open_mpi
+@pytest.mark.parametrize(("pace", "steps"), [(0.1, 60), (1.0, 11 + 21 + 60)])
+def test_a_new_table_before_a_field_is_exact(tmp_path: Path, pace: float, steps: int) -> None:
+    """Only if the field changes too fast for a table to show does the run go back."""
+    command = [PYTHON, "-c", PRELUDE + NEW_TABLES, str(tmp_path), str(pace)]
+    assert int(mpirun(command, (1, 1), env=PRELOAD).stdout) == steps
+
+
 OTHER_MPI = "libmpich.so.12"
 
 

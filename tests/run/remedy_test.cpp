@@ -218,6 +218,16 @@ TEST(Remedy, AnOverdraftStandsIfItComesAgain) {
   });
 }
 
+TEST(Remedy, ThreeOddStepsAreTakenAgain) {
+  const auto odd = [](std::int64_t step) { return Sighting{{Setback::kOddStep, step, step + 1}}; };
+  expect_table({
+      {"after a save", {}, odd(90), go_back, launcher, exact, 50},
+      {"before any", {}, odd(9), second_pass},
+      {"no launcher", {}, odd(90), second_pass, user, exact, 50},
+      {"a habit", {odd(10), odd(20), odd(30)}, odd(40), excuse},
+  });
+}
+
 TEST(Revisit, ATryReadsTheStepsThatTheLastOneDid) {
   const std::vector once{jump(1), flip(50, 3)};
   EXPECT_EQ(revisit_of(once, 50), Revisit::none);

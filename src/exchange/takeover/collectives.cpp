@@ -60,6 +60,8 @@ void Collectives::adopt() {
   scripted_calls_.clear();
   whole_run_ = true;
   held_.clear();
+  scripted_counts_ = counts_;
+  are_unsteady_.clear();
   for (const Noted& noted : noted_) {
     if (noted.place && survey_.holds(*noted.place)) held_.push_back(*noted.place);
   }
@@ -108,14 +110,21 @@ std::unique_ptr<Pipeline> Collectives::plan_for(const Layout& layout, const Ball
 
 bool Collectives::take(const AllToAll& call, bool wanted, bool is_repeat) {
   const Place place{call.comm_serial, calls_[call.comm_serial]++};
+  const std::uint64_t arguments = arguments_of(call);
+  ++counts_[arguments];
   if (strayed_.contains(call.comm_serial)) return take_stray(call, place, is_repeat);
   const auto found = script_.find(place);
+  const bool as_scripted = found != script_.end() && found->second.arguments == arguments;
+  const bool is_followed =
+      planner_->context().has_real_block_bounds() && !is_repeat && (as_scripted || script_.empty());
+  const auto changes =
+      is_followed ? continuity_.note(arguments + place.first, place.second, sketch_of(call))
+                  : Changes{};
   if (found == script_.end()) return false;
   Scripted& scripted = found->second;
-  const bool as_scripted = scripted.arguments == arguments_of(call);
   if (as_scripted) ++matched_;
   if (wanted) {
-    return exchange(call, as_scripted, is_repeat, scripted) ||
+    return exchange(call, as_scripted, is_repeat, scripted, changes) ||
            (strayed_.contains(call.comm_serial) && take_stray(call, place, is_repeat));
   }
   if (as_scripted) scripted.plan->framer().count_bypass();
@@ -134,7 +143,7 @@ bool Collectives::take_stray(const AllToAll& call, Place place, bool is_repeat) 
 // machines, so those whose arguments are the script's go ahead meanwhile. If any rank's are not,
 // MPI makes the call after all; such ranks first see the exchange through, on zeros.
 bool Collectives::exchange(const AllToAll& call, bool as_scripted, bool is_repeat,
-                           Scripted& scripted) {
+                           Scripted& scripted, const Changes& changes) {
   Pipeline& plan = *scripted.plan;
   FixedValues* fixed = scripted.fixed;
   const Layout& layout = plan.framer().layout();
@@ -147,12 +156,17 @@ bool Collectives::exchange(const AllToAll& call, bool as_scripted, bool is_repea
   const bool is_real = !planner_->context().local && !has_test_noise(&plan);
   const auto [has_indices, has_others] =
       as_scripted && is_real ? indices_and_others(call) : std::pair(false, true);
-  std::array<int, 6> votes{as_scripted ? 1 : 0, as_scripted ? 0 : 1, 0,
-                           has_indices ? 1 : 0, has_others ? 1 : 0,  is_repeat ? 0 : 1};
+  enum Vote : std::uint8_t { kAyes, kNoes, kNewFixed, kIndices, kOthers, kNewValues, kChanges };
+  std::array<double, kChanges + Changes{}.size()> votes{};
+  votes[as_scripted ? kAyes : kNoes] = 1;
+  votes[kIndices] = has_indices ? 1 : 0;
+  votes[kOthers] = has_others ? 1 : 0;
+  votes[kNewValues] = is_repeat ? 0 : 1;
+  std::ranges::copy(changes, &votes[kChanges]);
   Buffer others;
   if (as_scripted && fixed != nullptr) {
     others.assign(from.begin(), from.end());
-    votes[2] = fixed->take_from(others) ? 1 : 0;
+    votes[kNewFixed] = fixed->take_from(others) ? 1 : 0;
     from = others;
   }
   comm::Request vote = comm::start_sum(call.comm, votes);
@@ -161,25 +175,33 @@ bool Collectives::exchange(const AllToAll& call, bool as_scripted, bool is_repea
     plan.finish();
   }
   vote.wait();
-  const auto [ayes, noes, with_new_fixed_values, with_indices, with_others, with_new_values] =
-      votes;
-  scripted.is_used = ayes > 0;
-  if (noes > 0 && planner_->context().relative_noise && !planner_->context().local)
-    strayed_.insert(call.comm_serial);
-  if (!as_scripted && ayes > 0) {
+  const auto any = [&](Vote kind) { return votes.at(kind) > 0; };
+  scripted.is_used = any(kAyes);
+  if (any(kNoes) && planner_->context().has_real_block_bounds()) strayed_.insert(call.comm_serial);
+  if (!as_scripted && any(kAyes)) {
     const Buffer zeros(from_bytes);
     Buffer unwanted(to_bytes);
     plan.start(zeros, unwanted);
     plan.finish();
   }
   // A call of zeros has arrived exactly.
-  const bool is_table = with_others > 0 ? with_new_values == 0 : with_indices > 0;
-  if (noes > 0 || is_table) return false;
+  const bool is_table = any(kOthers) ? !any(kNewValues) : any(kIndices);
+  const Course course = course_of(std::span(votes).subspan(kChanges));
+  if (any(kNoes) || is_table || (course == Course::broken && any(kOthers))) return false;
+  if (any(kOthers))
+    are_unsteady_.try_emplace(scripted.arguments, true).first->second &= course == Course::unsteady;
   if (fixed != nullptr) {
-    if (with_new_fixed_values > 0) planner_->context().traffic.bytes_sent += fixed->send(call.comm);
+    if (any(kNewFixed)) planner_->context().traffic.bytes_sent += fixed->send(call.comm);
     fixed->put_into(call.to);
   }
   return true;
+}
+
+bool Collectives::may_have_misplaced_noise() const {
+  return std::ranges::any_of(are_unsteady_, [this](const auto& kind) {
+    const auto count = counts_.find(kind.first);
+    return kind.second && count != counts_.end() && count->second > scripted_counts_.at(kind.first);
+  });
 }
 
 Departures Collectives::end_step() {
@@ -190,6 +212,8 @@ Departures Collectives::end_step() {
   }
   for (auto& [place, scripted] : script_) scripted.is_used = false;
   strayed_.clear();
+  counts_.clear();
+  are_unsteady_.clear();
   noted_.clear();
   calls_.clear();
   return departures;

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "exchange/takeover/calls.hpp"
+#include "exchange/takeover/continuity.hpp"
 #include "exchange/takeover/script.hpp"
 #include "exchange/takeover/survey.hpp"
 
@@ -34,6 +35,9 @@ class Collectives {
   bool take(const AllToAll& call, bool wanted, bool is_repeat);
   /// Collective. Makes the calls noted in this step the script.
   void adopt();
+  /// Whether this step has made more calls than the script with some arguments, and the values of
+  /// none that got noise could show that it was the script's.
+  [[nodiscard]] bool may_have_misplaced_noise() const;
   /// Returns how the step departed from the script.
   Departures end_step();
 
@@ -61,7 +65,8 @@ class Collectives {
   std::unique_ptr<Pipeline> plan_for(const Layout& layout, const Ballot& ballot);
   static Key key_of(const AllToAll& call, int rank);
   void group_alike();
-  bool exchange(const AllToAll& call, bool as_scripted, bool is_repeat, Scripted& scripted);
+  bool exchange(const AllToAll& call, bool as_scripted, bool is_repeat, Scripted& scripted,
+                const Changes& changes = {});
   bool take_stray(const AllToAll& call, Place place, bool is_repeat);
 
   Planner* planner_;
@@ -77,6 +82,12 @@ class Collectives {
   std::set<std::uint64_t> strayed_;  ///< The communicators on which this step has.
   /// The stray calls so far. The first of a kind stays with MPI, since it may be a new table's.
   std::set<std::pair<Place, Key>> known_strays_;
+  Continuity continuity_;
+  /// By their arguments: the calls of this step, and of the script's.
+  std::map<std::uint64_t, int> counts_;
+  std::map<std::uint64_t, int> scripted_counts_;
+  /// By the arguments of this step's noisy calls: whether all of them were unsteady.
+  std::map<std::uint64_t, bool> are_unsteady_;
   std::vector<std::unique_ptr<Pipeline>> plans_;
   std::size_t matched_ = 0;
   bool whole_run_ = true;

@@ -9,15 +9,15 @@
 
 namespace sbx::exchange {
 
-std::uint64_t values_of(const AllToAll& call) {
-  std::uint64_t digest = 0;
-  if (call.layout == nullptr) return digest;
+void for_each_sent(const AllToAll& call,
+                   const std::function<void(std::span<const std::byte>)>& take) {
+  if (call.layout == nullptr) return;
   std::vector<std::byte> plane;
   for (const Block& block : call.layout->send) {
     if (is_dense(block)) {
       const std::span values(call.from + block.offset * call.value_bytes,
                              volume(block.extent) * call.value_bytes);
-      digest = base::checksum(values, digest);
+      take(values);
       continue;
     }
     Block part = block;
@@ -25,9 +25,14 @@ std::uint64_t values_of(const AllToAll& call) {
     plane.resize(volume(part.extent) * call.value_bytes);
     for (std::int64_t i = 0; i < block.extent[0]; ++i, part.offset += block.stride[0]) {
       copy_block(call.from, part, plane.data(), dense(part), call.value_bytes);
-      digest = base::checksum(plane, digest);
+      take(plane);
     }
   }
+}
+
+std::uint64_t values_of(const AllToAll& call) {
+  std::uint64_t digest = 0;
+  for_each_sent(call, [&](auto bytes) { digest = base::checksum(bytes, digest); });
   return digest;
 }
 

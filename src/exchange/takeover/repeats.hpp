@@ -3,11 +3,17 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <span>
 #include <unordered_map>
 
 #include "exchange/takeover/calls.hpp"
 
 namespace sbx::exchange {
+
+/// Calls `take` with all that this rank sends, piece by piece.
+void for_each_sent(const AllToAll& call,
+                   const std::function<void(std::span<const std::byte>)>& take);
 
 /// A digest of the values that this rank sends.
 std::uint64_t values_of(const AllToAll& call);

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "exchange/takeover/calls.hpp"
+#include "exchange/takeover/continuity.hpp"
 #include "exchange/takeover/courier.hpp"
 #include "exchange/takeover/script.hpp"
 
@@ -25,7 +26,8 @@ class Swaps {
   void begin_step(bool wanted);
   /// Notes a swap for `adopt`. Collective over its two ends.
   void note(const Swap& swap, int peer);
-  /// Returns whether it made the swap. It sends the values with no noise if they are a repeat.
+  /// Returns whether it made the swap. It sends the values with no noise if they are a repeat, or
+  /// break their place's course.
   bool take(const Swap& swap, int peer, bool is_repeat);
   /// Collective. Makes the swaps noted in this step the script.
   void adopt();
@@ -60,6 +62,7 @@ class Swaps {
   std::map<Pair, std::size_t> calls_;         ///< In this step.
   std::map<Pair, std::size_t> scripted_calls_;
   std::map<std::pair<Pair, std::size_t>, Scripted> script_;  ///< By the pair's earlier swaps.
+  Continuity continuity_;
   std::deque<Courier> couriers_;
   std::size_t matched_ = 0;
   bool wanted_ = false;

@@ -61,7 +61,7 @@ void Takeover::begin_step() {
       context_->local || context_->setting.effort || std::ranges::any_of(plans_, has_test_noise);
   // Under a bound on each block nothing else looks at the calls. A first step is often odd, so the
   // script waits for two more. A call that never changes is looked at ever more seldom.
-  const bool must_watch = context_->relative_noise && !has_surveyed_ && !context_->local;
+  const bool must_watch = context_->has_real_block_bounds() && !has_surveyed_;
   listening_ = !context_->local && (plans_.empty() || steps_amiss_ >= kMostStepsAmiss) &&
                steps_ >= std::max<std::uint64_t>(next_script_at_, must_watch ? 2 : 0);
   watching_ = must_watch && (listening_ || steps_ - std::bit_floor(steps_) < Survey::kMostSteps);
@@ -91,11 +91,14 @@ void Takeover::end_step() {
   steps_amiss_ = departures_[0] > 0 ? steps_amiss_ + 1 : 0;
   if (listening_) adopt();
   for (Pipeline* plan : plans_) context_->uses.push_back({plan->framer().number(), 0});
+  const bool has_doubt = collectives_.may_have_misplaced_noise();
   const Departures of_collectives = collectives_.end_step();
   const Departures of_swaps = swaps_.end_step();
   departures_ = {of_collectives.missing + of_swaps.missing,
                  of_collectives.shifts + of_swaps.shifts};
-  if (!plans_.empty()) report();
+  const bool has_shifted = !plans_.empty() && report();
+  may_have_misplaced_noise_ =
+      has_shifted && context_->has_real_block_bounds() && context_->comm.any(has_doubt);
   if (steps_ >= kEagerSteps && !collectives_.holds_calls()) warn_if_idle();
 }
 
@@ -111,15 +114,16 @@ void Takeover::warn_if_idle() {
 
 // Noise may have gone to other calls than it was measured on. Its owner must learn that at once,
 // and does from a use that no other kind of step has.
-void Takeover::report() {
+bool Takeover::report() {
   std::uint64_t shifts = departures_[1];
   reporting_ = context_->comm.start_all_reduce(std::span<std::uint64_t>(departures_), MPI_SUM);
-  if (!wanted_) return;
+  if (!wanted_) return false;
   if (!collectives_.whole_run() || !swaps_.empty()) {
     reporting_.wait();
     shifts = departures_[1];
   }
   if (shifts > 0) context_->uses.push_back({plans_[0]->framer().number(), shifts});
+  return shifts > 0;
 }
 
 void Takeover::finish() {
@@ -175,7 +179,7 @@ bool Takeover::covers(MPI_Comm comm, std::uint64_t comm_serial) {
 
 bool Takeover::with_repeats(const auto& call, const auto& take) {
   // Under a run's tolerance, test steps repeat their values on purpose, and the verdict covers all.
-  if (!context_->relative_noise || context_->local) return take(false);
+  if (!context_->has_real_block_bounds()) return take(false);
   const std::uint64_t values = values_of(call);
   const bool is_taken = take(repeats_.must_be_exact(values, context_->steps_begun));
   repeats_.note(values, context_->steps_begun, is_taken);

@@ -34,6 +34,8 @@ class Takeover final : public StepCalls {
   bool sees_calls_in(const std::function<void()>& work);
   /// Collective, before any step. `step(i)` takes the `i`-th step of a `Survey`, by MPI.
   void find_fixed_calls(const std::function<void(std::size_t)>& step);
+  /// Of the last step, on any rank. See `Collectives::may_have_misplaced_noise`.
+  [[nodiscard]] bool may_have_misplaced_noise() const { return may_have_misplaced_noise_; }
   [[nodiscard]] bool is_new() const { return steps_ == 0 && !has_surveyed_; }
 
   bool covers(MPI_Comm comm, std::uint64_t comm_serial) override;
@@ -45,7 +47,8 @@ class Takeover final : public StepCalls {
   /// Returns `take(must_be_exact)`, which says whether it made the call, and notes the values.
   bool with_repeats(const auto& call, const auto& take);
   void adopt();
-  void report();
+  /// Returns whether noise may have met other calls than the script's, on any rank.
+  bool report();
   void warn_if_idle();
 
   Context* context_;
@@ -62,6 +65,7 @@ class Takeover final : public StepCalls {
   bool listening_ = false;  ///< This step's calls will be the script.
   bool watching_ = false;   ///< They are surveyed, since no test step has done that.
   bool warned_ = false;
+  bool may_have_misplaced_noise_ = false;
   bool has_surveyed_ = false;
   std::optional<std::size_t> surveyed_step_;  ///< In `find_fixed_calls`.
   std::uint64_t steps_ = 0;

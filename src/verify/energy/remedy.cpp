@@ -177,9 +177,18 @@ Remedy remedy_for_overdraft(const Situation& situation, const Sighting& now) {
                                                                        : Remedy::start_over;
 }
 
+// A program that makes such steps again and again would else never get on.
+Remedy remedy_for_odd_step(const Situation& situation) {
+  if (std::ranges::count(situation.earlier, Setback::kOddStep, &Setback::cause) >= kMostTries)
+    return Remedy::excuse;
+  return situation.way_back == WayBack::launcher && situation.saved_step > 0 ? Remedy::go_back
+                                                                             : Remedy::second_pass;
+}
+
 }  // namespace
 
 Remedy remedy_for(const Situation& situation, const Sighting& now) {
+  if (now.cause == Setback::kOddStep) return remedy_for_odd_step(situation);
   if (is_jump(now)) return remedy_for_jump(situation, now);
   return now.cause == Setback::kOverdraft ? remedy_for_overdraft(situation, now)
                                           : remedy_for_change(situation, now);

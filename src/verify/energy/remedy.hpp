@@ -43,7 +43,7 @@ enum class Remedy : std::uint8_t {
   go_back,      ///< To the last checkpoint, by a restart.
   second_pass,  ///< To step 0, in this process.
   give_up,      ///< Too many passes have been damaged.
-  excuse,       ///< The solver is known to make such jumps.
+  excuse,       ///< The solver is known to do such things.
   adopt,        ///< The solver has made this jump itself, so the state is sound.
   start_over,   ///< The lossy steps do not count, and would not in another try.
   refuse,       ///< The program changes what it must not.

@@ -316,19 +316,18 @@ void Items::relocate_with_values() {
   for (const auto& [values, to] : moves) std::ranges::copy(values, to.begin());
 }
 
-std::vector<double> Items::floors() const {
-  const auto floor_of = [&](const auto& any) {
-    if constexpr (kIsBytes<decltype(any)>) {
-      return 0.0;
-    } else {
-      if (images_.contains(any.name)) return 0.0;
-      const codec::Survey survey = codec::survey(any);
-      return survey.finite ? survey.floor : std::numeric_limits<double>::quiet_NaN();
+auto Items::survey() const -> Surveys {
+  Surveys all;
+  const auto add = [&](const auto& any) {
+    codec::Survey survey;
+    if constexpr (!kIsBytes<decltype(any)>) {
+      if (!images_.contains(any.name)) survey = codec::survey(any);
     }
+    all.floors.push_back(survey.finite ? survey.floor : std::numeric_limits<double>::quiet_NaN());
+    all.kinetic_energies.push_back(survey.kinetic_energy);
   };
-  std::vector<double> floors;
-  for (const Any& item : items_) floors.push_back(visit_dense(floor_of, item));
-  return floors;
+  for (const Any& item : items_) visit_dense(add, item);
+  return all;
 }
 
 double Items::energy_floor(std::span<const double> floors) const {
@@ -427,8 +426,8 @@ codec::EncodedField Items::encode_array(Array array, double limit, const TiesByL
   return field;
 }
 
-Coded Items::encode(std::span<const double> floors, std::optional<double> error_energy) const {
-  const std::vector<double> limit = limits(floors, error_energy.value_or(0));
+Coded Items::encode(const Surveys& surveys, std::optional<double> error_energy) const {
+  const std::vector<double> limit = limits(surveys.floors, error_energy.value_or(0));
   // These are held twice while they are packed, so they go before any array takes room.
   std::vector<std::pair<std::int64_t, Buffer>> packed(items_.size());
   for (std::size_t i = 0; i < items_.size(); ++i) {
@@ -451,9 +450,8 @@ Coded Items::encode(std::span<const double> floors, std::optional<double> error_
         auto field = encode_array(any, limit[i], ties, !error_energy);
         coded.boxes.push_back(wants_.boxes[i]);
         // A restart weighs the levels with the medium as it is before any step.
-        const bool has_changed = is_changed(any, media_);
-        coded.measures.push_back(
-            {field.max_error, field.error, has_changed ? std::nan("") : kinetic_sums(any)[0]});
+        const double kinetic = is_changed(any, media_) ? std::nan("") : surveys.kinetic_energies[i];
+        coded.measures.push_back({field.max_error, field.error, kinetic});
         coded.sections.push_back(std::move(field.bytes));
       }
     };

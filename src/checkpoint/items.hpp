@@ -20,6 +20,12 @@ namespace sbx::checkpoint {
 
 class Items {
  public:
+  /// Each has an entry for each item.
+  struct Surveys {
+    std::vector<double> floors;
+    std::vector<double> kinetic_energies;
+  };
+
   using Any = std::variant<Bytes, WavePair<float>, WavePair<double>, Field<float>, Field<double>>;
 
   /// `exact` overrules every bound that the client states.
@@ -65,14 +71,14 @@ class Items {
   void set_unit(double unit) { unit_ = unit; }
 
   /// For each item, a lower bound on its energy or squared norm; NaN if a value is not finite.
-  /// Add them up over the ranks.
-  std::vector<double> floors() const;
+  /// Add those floors up over the ranks.
+  Surveys survey() const;
   /// Their sum over the items whose error the run pays for.
   double energy_floor(std::span<const double> floors) const;
-  /// Codes straight from the client's memory, so no raw copy is ever held. `floors` are the sums.
+  /// Codes straight from the client's memory, so no raw copy is ever held. The floors are the sums.
   /// `error_energy`, and the errors in the result, are in the client's units. With none, all
   /// items are exact, whatever their own bounds.
-  Coded encode(std::span<const double> floors, std::optional<double> error_energy) const;
+  Coded encode(const Surveys& surveys, std::optional<double> error_energy) const;
   /// Leaves the arrays as a save and a restore would. Returns this rank's part of the error energy
   /// in those that have any.
   double round_trip(std::span<const double> floors, double error_energy) const;

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "sbx/error.hpp"
+#include "../codec/targets.hpp"
 #include "states.hpp"
 
 namespace sbx::codec::test {
@@ -87,6 +88,25 @@ TYPED_TEST(WavePairTest, CompressesWavesAndFindsMostOfTheirEnergy) {
   const auto energy = static_cast<double>(waves.energy());
   EXPECT_LT(encode_field(waves.pair(), 1e-8 * energy).bytes.size(), 2 * waves.u.size());  // 8 bits
   EXPECT_GT(survey(waves.pair()).floor, 0.6 * energy);
+}
+
+TYPED_TEST(WavePairTest, TheSurveySeesEveryValueOnceOnEveryTarget) {
+  for (const Index3& grid : {Index3{3, 4, 1}, {2, 1, 8}, {1, 3, 9}, {3, 2, 29}}) {
+    Waves<TypeParam> waves(Kind::noise, grid, 5);
+    double kinetic = 0;
+    for (std::size_t i = 0; i < waves.u.size(); ++i)
+      kinetic += 2500 * std::pow(double{waves.u[i]} - waves.previous[i], 2) / waves.c2_dt2[i];
+    for (const auto target : targets()) {
+      const OnTarget on(target);
+      EXPECT_NEAR(survey(waves.pair()).kinetic_energy / kinetic, 1, 1e-12);
+      EXPECT_LE(survey(waves.pair()).floor, waves.energy());
+      for (TypeParam& value : waves.previous) {
+        const TypeParam was = std::exchange(value, std::numeric_limits<TypeParam>::infinity());
+        EXPECT_FALSE(survey(waves.pair()).finite);
+        value = was;
+      }
+    }
+  }
 }
 
 TEST(WavePairTest, CompressesFloat64BeyondFloat32Precision) {

@@ -12,6 +12,7 @@
 #include "codec/field/exact.hpp"
 #include "codec/field/pins.hpp"
 #include "codec/field/segment_encoder.hpp"
+#include "codec/field/survey.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::codec {
@@ -19,6 +20,8 @@ namespace field {
 namespace {
 
 constexpr std::int64_t kMostReserved = 1 << 30;
+// A lossy segment is read twice, so it should stay in the cache. Its coder's state takes 128 bytes.
+constexpr std::int64_t kLeastLossyNodes = 1 << 14;
 constexpr int kAttempts = 5;
 // Below this, sums of squared errors could underflow.
 constexpr double kLeastNoise = 1e-200;
@@ -69,6 +72,8 @@ std::vector<std::byte> bytes_of(const Header& header) {
 
 EncodedField encode(const Source& source, const Goal& goal) {
   Header header = source.header;
+  if (goal.noise > kLeastNoise)
+    header.bricks_per_segment = 1 + (kLeastLossyNodes - 1) / volume(header.brick);
   auto& info = header.info;
   const auto all_nodes = volume(info.box.extent);
   auto bytes = bytes_of(header);

@@ -23,6 +23,7 @@ struct Survey {
   bool finite = true;
   /// A lower bound on the piece's part of the energy, or of the squared norm that a field names.
   double floor = 0;
+  double kinetic_energy = 0;  ///< Of a wave pair.
 };
 
 template <class T>

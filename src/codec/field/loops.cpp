@@ -193,21 +193,12 @@ double sum_of_squares(const BrickLayout& layout, const float* x) {
   return total;
 }
 
-double sum_of_slopes(const BrickLayout& layout, const double* x, int axis) {
-  auto extent = layout.extent;
-  --extent[axis];
-  const double* next = x + std::array{layout.plane_stride(), layout.row_stride(), 1}[axis];
-  auto sum = all(0);
-  each_vector(kD, layout, extent, [&](auto at, auto inside) HWY_ATTR {
-    const auto slope = hn::IfThenElseZero(inside, get(next + at) - get(x + at));
-    sum += slope * slope;
-  });
-  return sum_of(sum);
-}
-
+// Highway builds an `Iota` from a variable on the stack, whose load would wait for every store.
 HWY_INLINE auto dither_at(std::uint32_t seed, int first) {
   const hn::RebindToUnsigned<decltype(kI)> u;
-  auto bits = hn::Iota(u, seed + static_cast<std::uint32_t>(first)) * hn::Set(u, 0x9e3779b1);
+  constexpr std::uint32_t kGoldenRatio = 0x9e3779b1;
+  auto bits = hn::Iota(u, 0) * hn::Set(u, kGoldenRatio) +
+              hn::Set(u, (seed + static_cast<std::uint32_t>(first)) * kGoldenRatio);
   bits = hn::Xor(bits, hn::ShiftRight<15>(bits)) * hn::Set(u, 0x85ebca6b);
   bits = hn::Xor(bits, hn::ShiftRight<13>(bits)) * hn::Set(u, 0xc2b2ae35);
   // An odd number of 17 bits is exact in float, and lies evenly around 0.
@@ -285,7 +276,6 @@ HWY_EXPORT(narrow);
 HWY_EXPORT(widen);
 HWY_EXPORT(moments);
 HWY_EXPORT(sum_of_squares);
-HWY_EXPORT(sum_of_slopes);
 HWY_EXPORT(quantise);
 HWY_EXPORT(dequantise);
 
@@ -334,10 +324,6 @@ Moments moments(const BrickLayout& layout, const double* x, const double* weight
 
 double sum_of_squares(const BrickLayout& layout, const float* x) {
   return HWY_DYNAMIC_DISPATCH(sum_of_squares)(layout, x);
-}
-
-double sum_of_slopes(const BrickLayout& layout, const double* x, int axis) {
-  return HWY_DYNAMIC_DISPATCH(sum_of_slopes)(layout, x, axis);
 }
 
 int quantise(const float* from, std::span<const std::uint16_t> order, const float* spacing,

@@ -51,9 +51,6 @@ Moments moments(const BrickLayout& layout, const double* x, const double* weight
 
 double sum_of_squares(const BrickLayout& layout, const float* x);
 
-/// The sum of the squared differences between neighbours along an axis.
-double sum_of_slopes(const BrickLayout& layout, const double* x, int axis);
-
 /// Coefficients that share a scale. Half the entropy coder's largest group follows the spectrum
 /// more closely.
 inline constexpr int kGroup = 128;

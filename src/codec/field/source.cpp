@@ -5,7 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numbers>
+#include <utility>
 
 #include "base/checksum.hpp"
 #include "codec/field/loops.hpp"
@@ -39,30 +39,6 @@ double grade(Header& header, const Index3& grid, const std::array<double, 3>& sp
 
 void gather_box(const Input& input, const Box& box, double* to) {
   std::visit([&](const auto& view) { gather(view.part(box), layout_of(box.extent), to); }, input);
-}
-
-bool all_finite(const Input& input) {
-  const auto check = [](const auto& view) {
-    return std::all_of(view.data, view.data + volume(view.extent),
-                       [](auto x) { return std::isfinite(x); });
-  };
-  return std::visit(check, input);
-}
-
-// Differences between neighbours never exceed the spectral gradient, nor does `k` exceed pi.
-double channel_floor(const Source& source, BrickReader& reader, const BrickLayout& layout,
-                     int channel) {
-  const auto [mass, stiffness] = source.norms[channel];
-  const Moments sums = moments(layout, reader.values(channel), reader.weights(channel));
-  double gradient = 0;
-  for (int a = 0; a < 3 && stiffness != 0; ++a) {
-    gradient += source.header.axis_weights[a] *
-                (stiffness > 0 ? sum_of_slopes(layout, reader.values(channel), a)
-                               : std::numbers::pi * std::numbers::pi * sums.squares);
-  }
-  // A mass of 0 still passes a NaN or an infinity on.
-  return mass * sums.weighted_squares + stiffness * gradient -
-         1e-6 * std::abs(stiffness * gradient);
 }
 
 }  // namespace
@@ -137,6 +113,7 @@ BrickReader::BrickReader(const Source& source)
 
 void BrickReader::read_arrays(const Box& brick) {
   for (int i = 0; i < source_->channels(); ++i) gather_box(source_->arrays[i], brick, values(i));
+  if (std::exchange(weighed_, brick) == brick) return;
   if (source_->weighting != Weights::none) gather_box(source_->weights, brick, weights_.data());
   if (source_->weighting == Weights::inverse) invert(layout_of(brick.extent), weights_.data());
 }
@@ -148,23 +125,6 @@ void BrickReader::read_channels(const Box& brick) {
 
 const double* BrickReader::weights(int channel) const {
   return channel == source_->channels() - 1 && !weights_.empty() ? weights_.data() : nullptr;
-}
-
-Survey survey_source(const Source& source) {
-  BrickReader reader(source);
-  double floor = 0;
-  for (std::int64_t index = 0; index < source.header.segment_count(); ++index) {
-    for (const Box& brick : source.header.segment(index)) {
-      reader.read_channels(brick);
-      for (int c = 0; c < source.channels(); ++c) {
-        floor += channel_floor(source, reader, layout_of(brick.extent), c);
-      }
-    }
-  }
-  if (std::isfinite(floor)) return {true, floor * (1 - 1e-9)};
-  // Finite values can overflow the sums too.
-  return {std::all_of(source.arrays.begin(), source.arrays.begin() + source.channels(), all_finite),
-          0};
 }
 
 }  // namespace sbx::codec::field

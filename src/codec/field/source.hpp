@@ -80,8 +80,7 @@ class BrickReader {
   const Source* source_;
   Buffers values_;
   AlignedVector<double> weights_;
+  Box weighed_{};  ///< The brick that has those.
 };
-
-Survey survey_source(const Source& source);
 
 }  // namespace sbx::codec::field

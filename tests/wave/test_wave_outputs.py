@@ -1,4 +1,5 @@
 """Results are data too: they survive restarts and lost machines, and are never seen half made."""
+import csv
 import json
 import shutil
 import signal
@@ -11,6 +12,7 @@ import pytest
 import segyio
 
 from tests.support.mpirun import BUILD, declared, mpirun, needs_open_mpi
+from tests.support.stores import lose_the_result
 from tests.wave.solver import (energies, exact_outputs, refusal, small_shot, solve, start, summary,
                                wait, write_run)
 
@@ -471,3 +473,18 @@ def test_a_job_is_not_fenced_by_a_clear_out_of_empty_folders(tmp_path: Path) -> 
     subprocess.run(["find", out, "-type", "d", "-empty", "-delete"], check=False)
     job.send_signal(signal.SIGUSR1)
     wait(job, RUN_AGAIN)
+
+
+@pytest.mark.parametrize("ranks", [[1, 1], [2, 2]])
+def test_a_row_of_energy_just_after_a_resume_takes_no_laplacian(
+        tmp_path: Path, ranks: list[int], monkeypatch: pytest.MonkeyPatch) -> None:
+    run = write_run(tmp_path, small_shot(compress="always", budget_steps=50_000))
+    out = solve(run, tmp_path / "out", [1, 1], steps=98, checkpoint_every_steps=97)
+    lose_the_result(out)
+    whole = solve(run, tmp_path / "whole", [1], compress="off")
+    monkeypatch.setenv("SBX_STAGES", str(tmp_path))
+    assert summary(solve(run, out, ranks, checkpoint_every_s=600))["first_step"] == 97
+    with open(tmp_path / "stages-0.csv") as stages:
+        sent = {int(row["step"]): int(row["bytes_raw"]) for row in csv.DictReader(stages)}
+    assert sent[100] == sent[101] > 0
+    np.testing.assert_allclose(energies(out / "energy.csv"), energies(whole / "energy.csv"), 1e-3)

@@ -9,16 +9,19 @@
 
 namespace wave {
 
-sbx::Bytes Energies::checkpointed() {
+sbx::Bytes Energies::checkpointed(StepEnergies& steps) {
   // With fewer ranks than saved, one rank is given the shares of several.
-  const auto add = [this](std::span<const std::byte> bytes) {
+  const auto add = [this, &steps](std::span<const std::byte> bytes) {
     const auto saved = from_cbor(bytes);
     const auto rows = saved.at("rows").get<std::vector<double>>();
     rows_.resize(std::max(rows_.size(), rows.size()));
     std::transform(rows.begin(), rows.end(), rows_.begin(), rows_.begin(), std::plus{});
     latest_ += saved.at("latest").get<double>();
+    steps.add(saved.value("steps", StepEnergies::Shares()));
   };
-  const auto save = [this] { return to_cbor({{"rows", rows_}, {"latest", latest_}}); };
+  const auto save = [this, &steps] {
+    return to_cbor({{"rows", rows_}, {"latest", latest_}, {"steps", steps.shares()}});
+  };
   return {.name = "energies", .save = save, .load = add, .per_rank = sbx::PerRank::share};
 }
 

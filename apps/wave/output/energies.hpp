@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "output/folder.hpp"
+#include "physics/step_energies.hpp"
 #include "sbx/state.hpp"
 #include "team.hpp"
 
@@ -14,8 +15,8 @@ class Energies {
  public:
   static constexpr std::int64_t kEverySteps = 50;
 
-  /// For `Run::protect`.
-  sbx::Bytes checkpointed();
+  /// For `Run::protect`. The item also has the last `steps`.
+  sbx::Bytes checkpointed(StepEnergies& steps);
 
   void record(std::int64_t steps_done, double share);
 

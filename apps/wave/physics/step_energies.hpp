@@ -5,6 +5,8 @@
 
 #include <array>
 #include <cstdint>
+#include <tuple>
+#include <vector>
 
 #include "input/settings.hpp"
 #include "physics/leapfrog.hpp"
@@ -25,6 +27,12 @@ class StepEnergies {
   }
   /// Whether the energy after that step needs an exact Laplacian. Collective.
   bool is_noisy(std::int64_t steps_done);
+
+  /// This rank's count, energy and net input for each of the last steps that has an energy. A
+  /// checkpoint keeps them, since an exact Laplacian takes as long as twenty lossy steps.
+  using Shares = std::vector<std::tuple<std::int64_t, double, double>>;
+  [[nodiscard]] Shares shares() const;
+  void add(const Shares& shares);
 
  private:
   struct Step {

@@ -238,7 +238,7 @@ TEST(Interval, SavesDearChecksAtOnceAndThenByTheStartsAge) {
 
   Interval restart(600, 1, 0, {100});
   restart.note_first_step(50, true);
-  EXPECT_NEAR(restart.after_s(-50, 0, {110, 10, 10}), 50 + 20, 1e-9);
+  EXPECT_NEAR(restart.after_s(-50, 0, {110, 10, 10}), 50 + 30, 1e-9);
 
   for (const auto& [every_s, checks_s] : {std::pair(600.0, 10.0), std::pair(0.0, 480.0)}) {
     Interval calm(every_s);
@@ -253,7 +253,7 @@ TEST(Interval, ARestartSavesOnlyOnceItHasStepsOrNewPricesToLose) {
     interval.note_first_step(40, !has_new_prices);
     EXPECT_EQ(interval.after_s(-40, 0, {.step = 200, .is_stepping = true}), 600);
     EXPECT_EQ(interval.after_s(-40, 0, {.step = 200}), has_new_prices ? 0 : 1);
-    const double by_rate_s = std::sqrt(2 * 4 * 100);
+    const double by_rate_s = std::sqrt(2 * 9 * 100);
     EXPECT_NEAR(interval.after_s(-40, 0, {200, 2, 2}), (has_new_prices ? 0 : 40) + by_rate_s, 1e-9);
     EXPECT_NEAR(interval.after_s(0, 0, {200, 2, 2}), by_rate_s, 1e-9);
   }
@@ -271,6 +271,18 @@ TEST(Interval, ACalmRunGoesByItsMachines) {
   EXPECT_NEAR(interval_s(1000, {}), std::sqrt(2 * 5 * 1200), 1e-9);
   EXPECT_EQ(interval_s(16, {200}), 600);
   EXPECT_NEAR(interval_s(128, {200}), std::sqrt(2 * 5 * 250), 1e-9);
+}
+
+// A restart for other seats, or the user's own resume, has quick checks and no failure behind it.
+TEST(Interval, ManyMachinesShortenItAlsoAfterQuickChecks) {
+  for (const bool are_saved : {false, true}) {
+    Interval interval(600);
+    interval.note_machines(1000);
+    interval.note_first_step(10, are_saved);
+    EXPECT_NEAR(interval.after_s(-10, 0, {250, 10, 10}), 10 + std::sqrt(2 * 9 * 1010), 1e-9);
+    interval.note_pause(5);
+    EXPECT_NEAR(interval.after_s(190, 0, {250, 10, 10}), std::sqrt(2 * 5 * 1200), 1e-9);
+  }
 }
 
 TEST(Interval, IsASecondAtMostAfterAStartThatSavedNothing) {

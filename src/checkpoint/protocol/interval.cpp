@@ -15,6 +15,8 @@ constexpr std::int64_t kMostHalvings = 8;
 constexpr std::size_t kKeptFailures = 8;
 /// A save's checks and its bytes on the link cost about so many steps, however short its pause.
 constexpr double kLeastSaveSteps = 4;
+/// Until a start has timed one of its own.
+constexpr double kUsualSaveSteps = 9;
 /// Checks that take this long are those of a large job, which fails more often.
 constexpr double kDearChecks_s = 30;
 /// Until a run has failed, each machine is taken to fail once in twelve days.
@@ -49,7 +51,7 @@ double Interval::after_s(double age_s, double longest_save_s, const StepRate& ra
     const double repeated_s = age_s < 0 && are_checks_saved_ ? checks_s_ : 0;
     const double by_rate_s = rate.timed_steps > 0 ? repeated_s + by_youngs_rule_s(rate) : kNever;
     wanted_s = std::min(by_rate_s, was_fruitless_ ? wanted_s : kNever);
-  } else if (checks_s_ >= kDearChecks_s && longest_s_ < kNever) {
+  } else if ((checks_s_ >= kDearChecks_s || machines_ >= kManyMachines) && longest_s_ < kNever) {
     wanted_s = std::min(wanted_s, after_dear_checks_s(age_s, rate));
   }
   return std::min(longest_s_, std::max(wanted_s, 2 * longest_save_s));
@@ -73,12 +75,13 @@ double Interval::after_dear_checks_s(double age_s, const StepRate& rate) const {
                            (is_calm ? kLifeOfMachine_s / static_cast<double>(machines_) : 0);
   const double wanted_s = std::sqrt(2 * save_cost_s(rate) * between_s);
   if (age_s >= 0) return wanted_s;
-  return are_checks_saved_ ? checks_s_ + std::max(wanted_s, kFirst_s) : 0;
+  return are_checks_saved_ || checks_s_ < kDearChecks_s ? checks_s_ + std::max(wanted_s, kFirst_s) : 0;
 }
 
 double Interval::save_cost_s(const StepRate& rate) const {
   const auto steps = static_cast<double>(std::max<std::int64_t>(rate.timed_steps, 1));
-  return std::max(pause_s_, kLeastSaveSteps * rate.timed_s / steps);
+  return std::max(pause_s_,
+                  (pause_s_ > 0 ? kLeastSaveSteps : kUsualSaveSteps) * rate.timed_s / steps);
 }
 
 }  // namespace sbx::checkpoint

@@ -221,7 +221,7 @@ std::optional<Error> ScratchCopy::load_segment(std::size_t number,
   if (segment.offset) {
     Buffer stored;
     auto error = read_back(scratch_space_->participant_->disks(), *copy_, number, stored);
-    std::ranges::copy(stored, part.begin());
+    std::copy(stored.begin(), stored.end(), part.data());
     if (!error || !copy_->may_be_lost || !scratch_space_->bears_losses_) return error;
     // A hung disk is waited for only once.
     for (ScratchFile::Segment& other : copy_->segments) other.offset.reset();
@@ -229,10 +229,10 @@ std::optional<Error> ScratchCopy::load_segment(std::size_t number,
     ++scratch_space_->losses_;
   }
   if (segment.bytes.empty()) {
-    std::ranges::fill(part, std::byte{});
+    std::memset(part.data(), 0, part.size());
   } else {
     SBX_ASSERT(segment.bytes.size() == part.size());
-    std::ranges::copy(segment.bytes, part.begin());
+    std::memcpy(part.data(), segment.bytes.data(), part.size());
   }
   return std::nullopt;
 }
@@ -251,6 +251,10 @@ void ScratchCopy::read_parts(
     const std::function<void(std::span<const std::byte>, std::size_t)>& work) const {
   Buffer part;
   for (std::size_t i = 0, offset = 0; offset < size_; ++i, offset += kSegmentBytes) {
+    if (const Buffer& in_memory = copy_->segments[i].bytes; !in_memory.empty()) {
+      work(in_memory, offset);
+      continue;
+    }
     part.resize(std::min<std::size_t>(kSegmentBytes, size_ - offset));
     require_read(load_segment(i, part));
     work(part, offset);

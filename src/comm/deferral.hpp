@@ -65,4 +65,10 @@ void reduce_soon(const Communicator& comm, std::vector<T> values, MPI_Op op,
                 [kept, then = std::move(then)] { then(*kept); });
 }
 
+/// The same for `Communicator::any`.
+inline void any_soon(const Communicator& comm, bool holds, bool& on_any_rank) {
+  reduce_soon(comm, std::vector{holds ? 1 : 0}, MPI_MAX,
+              [&on_any_rank](const auto& any) { on_any_rank = any[0] > 0; });
+}
+
 }  // namespace sbx::comm

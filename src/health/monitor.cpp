@@ -73,14 +73,21 @@ void Monitor::after_step(const Standing& standing) {
       steps_left > kStepsToSettle) {
     look_for_straggler(step, left_in_job);
   }
-  if (!migrating_ && checkpointer_.due(step) && policy_.pays_to_grow(prospect(steps_left))) {
-    migrate(step, "idle machines are taken back");
-  }
+  if (!migrating_) grow_if_it_pays(step, steps_left);
   if (!migrating_ && may_reseat_) watch_seats(step, steps_left);
   // Each save gives the machines other partners.
   if (watcher_ &&
       std::exchange(listed_at_save_, checkpointer_.saved_count()) != checkpointer_.saved_count())
     list_slow_machines(*watcher_);
+}
+
+void Monitor::grow_if_it_pays(std::int64_t step, std::int64_t steps_left) {
+  auto offers = std::exchange(offers_to_grow_, {});
+  if (offers && offers->totals()[0] > 0 && policy_.pays_to_grow(prospect(steps_left)))
+    return migrate(step, "idle machines are taken back");
+  if (!may_migrate_ || !checkpointer_.due(step)) return;
+  const pulse::Offer own = pulse::offer().value_or(pulse::Offer{});
+  offers_to_grow_.emplace(comm_, std::array{own.idle > 0 && own.wanted > own.running ? 1.0 : 0.0});
 }
 
 void Monitor::list_slow_machines(const seating::Watcher& watcher) const {

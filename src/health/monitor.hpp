@@ -6,6 +6,7 @@
 
 #include "base/stopwatch.hpp"
 #include "checkpoint/checkpointer.hpp"
+#include "comm/late_sum.hpp"
 #include "health/benchmark.hpp"
 #include "health/earlier_runs.hpp"
 #include "record/observer.hpp"
@@ -39,6 +40,8 @@ class Monitor final : public Observer {
   /// `leave` is called on those of the machines that the checkpoint can do without.
   void migrate(std::int64_t step, const std::string& reason, std::span<const int> leaving = {},
                const std::function<void()>& leave = {});
+  /// Each save asks whether any rank has an offer of more machines, and the next step acts on it.
+  void grow_if_it_pays(std::int64_t step, std::int64_t steps_left);
   Benchmark& benchmark();
   Prospect prospect(std::int64_t steps_left);
 
@@ -51,6 +54,7 @@ class Monitor final : public Observer {
   Policy policy_;
   std::optional<Benchmark> benchmark_;
   std::optional<seating::Watcher> watcher_;
+  std::optional<comm::LateSum> offers_to_grow_;
   std::set<int> named_;
   base::Stopwatch test_watch_;
   std::int64_t timed_from_ = 0;  ///< The test step at which that began.

@@ -47,6 +47,8 @@ class Accounts {
   /// The totals up to the last step. It waits for all ranks, but changes no later bound: so a
   /// checkpoint that is due by the clock leaves the run's bits as they were.
   [[nodiscard]] Totals exact();
+  /// Lets the sum for that travel with the next `LateSum`. It serves until another step ends.
+  void expect_exact();
 
   /// Gives up the first `steps`, which `totals` must cover. See `Ledger::start_over` for `share`.
   void start_over(const Totals& totals, std::int64_t steps, double share);
@@ -80,6 +82,7 @@ class Accounts {
   Batch open_;
   std::optional<double> energy_;  ///< After the last step, if it was reported.
   std::deque<Sum> in_flight_;
+  std::optional<Sum> rest_;  ///< Of the open batch.
 };
 
 }  // namespace sbx::run

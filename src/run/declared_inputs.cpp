@@ -75,12 +75,17 @@ PresentInputs DeclaredInputs::summarise(State& state, std::int64_t last_step) {
 }
 
 void DeclaredInputs::require_unchanged(std::int64_t steps_done) {
-  start_comparison(steps_done);
-  finish_comparison();
+  if (inputs_.empty() || !is_sealed_) return;
+  comm::reduce_soon(*comm_, own_changes(), MPI_SUM,
+                    [=, this](const auto& changes) { refuse(changes, steps_done); });
 }
 
 void DeclaredInputs::start_comparison(std::int64_t steps_done) {
   if (inputs_.empty() || !is_sealed_) return;
+  comparison_ = Comparison{steps_done, {*comm_, own_changes()}};
+}
+
+std::vector<double> DeclaredInputs::own_changes() {
   finish_comparison();
   const auto changed = std::ranges::find_if(inputs_, [](auto& named) {
     return present_digest(named.second.bytes) != named.second.digest;
@@ -91,13 +96,16 @@ void DeclaredInputs::start_comparison(std::int64_t steps_done) {
     on_change_(name, base::flipped_bit(input.parity, base::parity(input.bytes)));
     changes[std::distance(inputs_.begin(), changed)] = 1;
   }
-  comparison_ = Comparison{steps_done, {*comm_, changes}};
+  return changes;
 }
 
 void DeclaredInputs::finish_comparison() {
   if (!comparison_) return;
   Comparison done = std::exchange(comparison_, {}).value();
-  const auto changes = done.changes.totals();
+  refuse(done.changes.totals(), done.steps_done);
+}
+
+void DeclaredInputs::refuse(std::span<const double> changes, std::int64_t steps_done) const {
   const auto changed = std::ranges::find_if(changes, [](double ranks) { return ranks > 0; });
   if (changed == changes.end()) return;
   throw Error(
@@ -106,7 +114,7 @@ void DeclaredInputs::finish_comparison() {
                   "it must change, work it out in step(n) from the step's number, and take "
                   "out its call of input. If it is for the next run, move the change after "
                   "finish",
-                  std::next(inputs_.begin(), changed - changes.begin())->first, done.steps_done));
+                  std::next(inputs_.begin(), changed - changes.begin())->first, steps_done));
 }
 
 }  // namespace sbx::run

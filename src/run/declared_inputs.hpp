@@ -60,6 +60,10 @@ class DeclaredInputs {
     comm::LateSum changes;  ///< For each input, the ranks on which it has changed.
   };
 
+  /// 1 for the first input that has changed on this rank, and 0 for the others.
+  std::vector<double> own_changes();
+  /// Throws if their sums show any.
+  void refuse(std::span<const double> changes, std::int64_t steps_done) const;
   void require_unsealed(const char* call) const;
 
   const comm::Communicator* comm_;

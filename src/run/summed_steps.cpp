@@ -111,6 +111,7 @@ void Run::Impl::check_step_sum() {
         !checks_.has_same_sources(test.trial)) {
       found.kind = Kind::unexplained;
     }
+    if (found.kind == Kind::sound && checkpoint_due(step_)) checks_.compare_ahead(test.trial);
   });
   if (found.kind == Kind::sound) return;
 

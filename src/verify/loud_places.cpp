@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "base/square.hpp"
-#include "comm/communicator.hpp"
+#include "comm/late_sum.hpp"
 #include "record/nodes.hpp"
 #include "verify/places.hpp"
 
@@ -115,6 +115,7 @@ void RoundOffMapper::resume(std::int64_t pass, std::int64_t steps_done, RoundOff
 void RoundOffMapper::add(std::int64_t pass, std::int64_t steps_done, State& state,
                          std::span<const double> weights, double energy) {
   if (pass != pass_ || steps_done < steps_done_) resume(pass, 0, {});
+  totals_.reset();
   const auto steps = static_cast<double>(steps_done - std::exchange(steps_done_, steps_done));
   if (!std::isfinite(energy)) return;
   auto now = blank_planes(state);
@@ -136,18 +137,29 @@ void RoundOffMapper::add(std::int64_t pass, std::int64_t steps_done, State& stat
   for_each_pair(planes_, now, [=](double& sum, double entry) { sum += steps * entry; });
 }
 
-RoundOffMap RoundOffMapper::map(std::int64_t pass, const comm::Communicator& comm,
-                                State& state) const {
-  if (pass != pass_) return {};
+struct RoundOffMapper::Totals {
+  comm::LateSum energy;
+  std::vector<double> highest{};
+  comm::Request request{};
+};
+
+void RoundOffMapper::start_map(std::int64_t pass, const comm::Communicator& comm, State& state) {
+  if (pass != pass_ || totals_) return;
   auto planes = planes_.empty() ? blank_planes(state) : planes_;
-  std::vector<double> all;
+  totals_ = std::make_shared<Totals>(Totals{{comm, std::span(&energy_, 1)}});
+  std::vector<double>& all = totals_->highest;
   for_each_pair(planes, planes, [&](double entry, double /*the same*/) { all.push_back(entry); });
-  double energy = energy_;
-  comm::Reduction::together({comm.start_all_reduce(std::span(all), MPI_MAX),
-                             comm.start_all_reduce(std::span(&energy, 1), MPI_SUM)});
-  RoundOffMap map{earlier_.energy + energy};
+  totals_->request = comm.start_all_reduce(std::span(all), MPI_MAX);
+}
+
+RoundOffMap RoundOffMapper::map(std::int64_t pass, const comm::Communicator& comm, State& state) {
+  if (pass != pass_) return {};
+  start_map(pass, comm, state);
+  RoundOffMap map{earlier_.energy + totals_->energy.totals()[0]};
+  totals_->request.wait();
   if (!std::isnormal(map.energy)) return {};
-  auto highest = all.begin();
+  auto planes = blank_planes(state);
+  auto highest = totals_->highest.begin();
   for_each_pair(planes, planes, [&](double& entry, double /*the same*/) { entry = *highest++; });
   for_each_pair(planes, earlier_.shares,
                 [&](double& entry, float share) { entry += earlier_.energy * share; });

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <tuple>
 #include <vector>
@@ -51,17 +52,21 @@ class RoundOffMapper {
   /// `Findings::round_off`, and `energy` is this rank's round-off in a step by those.
   void add(std::int64_t pass, std::int64_t steps_done, State& state,
            std::span<const double> weights, double energy);
+  /// Starts the reduction for the next `map`, which must follow before any `add`. Collective.
+  void start_map(std::int64_t pass, const comm::Communicator& comm, State& state);
   /// Collective.
-  [[nodiscard]] RoundOffMap map(std::int64_t pass, const comm::Communicator& comm,
-                                State& state) const;
+  [[nodiscard]] RoundOffMap map(std::int64_t pass, const comm::Communicator& comm, State& state);
 
  private:
+  struct Totals;
+
   std::int64_t pass_ = 0;
   std::int64_t steps_done_ = 0;
   RoundOffMap earlier_;
   /// This rank's in this start, as energies.
   double energy_ = 0;
   std::vector<ByPlane<double>> planes_;
+  std::shared_ptr<Totals> totals_;  ///< Of those two over all ranks, until the next `add`.
 };
 
 /// What a map has that white noise does not stand for: the nodes that are far above its mean, and

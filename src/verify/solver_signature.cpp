@@ -91,6 +91,8 @@ class Experiment {
   /// Digests of the step's answers and of the receivers' samples. They do not depend on the boxes,
   /// unless the step takes the lossy routes.
   [[nodiscard]] std::array<std::uint64_t, 2> take_bits(Trial& trial) const;
+  /// This rank's share of those.
+  [[nodiscard]] std::array<std::uint64_t, 2> take_own_bits(Trial& trial) const;
   /// There are none if the step has no such route.
   [[nodiscard]] std::optional<std::array<std::uint64_t, 2>> take_bits_by_lossy_routes(
       Trial& trial) const {
@@ -191,7 +193,7 @@ void Experiment::answer(Trial& trial, const Probe& probe, std::uint64_t draw, bo
   if (probe.takes_two_steps) trial.step(recipe_->step);
 }
 
-std::array<std::uint64_t, 2> Experiment::take_bits(Trial& trial) const {
+std::array<std::uint64_t, 2> Experiment::take_own_bits(Trial& trial) const {
   std::array<std::uint64_t, 2> digests{};
   const auto mix = [](std::uint64_t name, double value) {
     // A sum that is taken in another order may give a zero of the other sign.
@@ -218,6 +220,11 @@ std::array<std::uint64_t, 2> Experiment::take_bits(Trial& trial) const {
       return value;
     });
   }
+  return digests;
+}
+
+std::array<std::uint64_t, 2> Experiment::take_bits(Trial& trial) const {
+  auto digests = take_own_bits(trial);
   subject_->comm->start_all_reduce(std::span<std::uint64_t>(digests), MPI_BXOR).wait();
   return digests;
 }
@@ -464,6 +471,13 @@ std::string SolverSignature::compare(Trial& trial, const RouteBits& known) {
 
 std::string SolverSignature::compare_step(Trial& trial, const RouteBits& known) {
   return compare_answers(trial, false, known);
+}
+
+std::uint64_t SolverSignature::share_of_route_bits(Trial& trial) const {
+  const Experiment experiment(trial.subject(), recipe_, sizes_);
+  std::uint64_t bits = 0;
+  trial.exchanger().by_lossy_routes([&] { bits = experiment.take_own_bits(trial)[0]; }, true);
+  return bits;
 }
 
 // A body may have moved a receiver, which the next start must still see.

@@ -29,6 +29,9 @@ class SolverSignature {
   [[nodiscard]] std::string compare(Trial& trial, const RouteBits& known);
   /// The same for the step alone.
   [[nodiscard]] std::string compare_step(Trial& trial, const RouteBits& known = {});
+  /// This rank's share of `RouteBits::step`, of which the exclusive or is the whole. It is 0 if the
+  /// step has no other route.
+  [[nodiscard]] std::uint64_t share_of_route_bits(Trial& trial) const;
   /// Whether the last comparison needed no such step.
   [[nodiscard]] bool was_known_by_route() const { return was_known_by_route_; }
   /// Right after a comparison has found no difference. It is empty if the step has no other route.

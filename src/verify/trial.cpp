@@ -61,7 +61,8 @@ Trial::~Trial() {
 bool Trial::close() {
   std::array any{real_.is_displaced() ? 1 : 0, find_changed_bytes() ? 1 : 0,
                  read_erased_frame() ? 1 : 0};
-  subject_.comm->start_all_reduce(std::span<int>(any), MPI_MAX).wait();
+  reduce_at_close(subject_.comm->start_all_reduce(std::span<int>(any), MPI_MAX));
+  comm::Reduction::together(std::exchange(at_close_, {}));
   if (any[0] > 0) settle_places();
   real_.give_back();
   if (any[0] + any[1] > 0) put_bytes_back();

@@ -76,6 +76,8 @@ class Trial {
 
   /// Gives the solver its real state back. Returns whether any rank has read an erased frame.
   bool close();
+  /// Leaves a reduction to `close`, which has one of its own. Its values must last until then.
+  void reduce_at_close(const comm::Reduction& reduction) { at_close_.push_back(reduction); }
 
   [[nodiscard]] const Subject& subject() const { return subject_; }
   [[nodiscard]] State& state() const { return *subject_.state; }
@@ -184,6 +186,7 @@ class Trial {
   checkpoint::TestSteps testing_;
   StateCopy real_;
   SavedBytes saved_bytes_;
+  std::vector<comm::Reduction> at_close_;
   std::optional<std::int64_t> silent_step_;
   double last_share_ = 0;
   std::int64_t steps_between_looks_ = 1;  ///< At the bytes; 0 if no rank has any.

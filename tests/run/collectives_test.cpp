@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "../comm/tree_passes.hpp"
+#include "basin.hpp"
 #include "job_starts.hpp"
 #include "pond.hpp"
 #include "sbx/fft.hpp"
@@ -9,6 +10,7 @@
 
 namespace {
 int collectives = 0;
+int in_the_background = 0;
 }  // namespace
 
 // NOLINTBEGIN(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)
@@ -26,6 +28,7 @@ int MPI_Irecv(void* data, int count, MPI_Datatype type, int peer, int tag, MPI_C
 int MPI_Iallreduce(const void* from, void* data, int count, MPI_Datatype type, MPI_Op op,
                    MPI_Comm comm, MPI_Request* request) {
   ++collectives;
+  ++in_the_background;
   return PMPI_Iallreduce(from, data, count, type, op, comm, request);
 }
 int MPI_Ibcast(void* data, int count, MPI_Datatype type, int root, MPI_Comm comm,
@@ -105,6 +108,24 @@ TEST(Collectives, OfALaunchersRestartDoNotGrowWithItsInputs) {
   EXPECT_EQ(start(1, 120), 1);
   if (world_rank() == 2) inputs[3][100] = 2;
   EXPECT_THROW(start(2, 0), Error);
+}
+
+// The step that saves has had its sum's test and the comparison, with one copy of the state.
+TEST(Collectives, OfASaveAreFew) {
+  const Folder folder;
+  Options options = lossy_for(100, &folder);
+  options.checkpoint.every_steps = 45;
+  options.checkpoint.fingerprint = "one";
+  Basin<float> basin(options, {.way = Way::fft});
+  basin.run.output_steps({.at = {79, 81, 89, 91}});
+  std::vector<int> blocking;
+  basin.solver.after_step = [&](std::int64_t) {
+    blocking.push_back(collectives - in_the_background);
+  };
+  const Statistics statistics = basin.run_to(100);
+  EXPECT_TRUE(statistics.lossy_checkpoints);
+  ASSERT_EQ(blocking.size(), 4);
+  EXPECT_LE((blocking[3] - blocking[2]) - (blocking[1] - blocking[0]), 12);
 }
 
 TEST(Collectives, TimeTheLinkAgainOnlyIfItMayHaveCausedTheRestart) {

@@ -2,8 +2,8 @@
 
 #include <numeric>
 
-#include "sbx/error.hpp"
 #include "../codec/targets.hpp"
+#include "sbx/error.hpp"
 #include "states.hpp"
 
 namespace sbx::codec::test {

@@ -75,7 +75,8 @@ double Interval::after_dear_checks_s(double age_s, const StepRate& rate) const {
                            (is_calm ? kLifeOfMachine_s / static_cast<double>(machines_) : 0);
   const double wanted_s = std::sqrt(2 * save_cost_s(rate) * between_s);
   if (age_s >= 0) return wanted_s;
-  return are_checks_saved_ || checks_s_ < kDearChecks_s ? checks_s_ + std::max(wanted_s, kFirst_s) : 0;
+  return are_checks_saved_ || checks_s_ < kDearChecks_s ? checks_s_ + std::max(wanted_s, kFirst_s)
+                                                        : 0;
 }
 
 double Interval::save_cost_s(const StepRate& rate) const {

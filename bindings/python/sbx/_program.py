@@ -2,7 +2,7 @@
 
 See journal/python-program.md."""
 
-import ast
+import contextlib
 import functools
 import hashlib
 import importlib.machinery
@@ -13,10 +13,11 @@ import sys
 import sysconfig
 import threading
 import time
-import warnings
 from pathlib import Path
 from types import FrameType, ModuleType
 from typing import Any, NamedTuple
+
+from . import _meaning
 
 Globals = dict[str, Any]
 
@@ -28,6 +29,8 @@ class Hashes(NamedTuple):
 
 # A file may be edited while the job runs, so each is read as early as can be, and once.
 hashes: dict[str, Hashes | None] = {}
+# The program's own modules that came after sbx, as their imports found them, with any source text.
+imported: dict[str, tuple[Hashes, bytes | None]] = {}
 # The modules that have been looked at. Of those that came after the first run, the program's own
 # have their file, its path under `sys.path`, the hash of its code, and `meaning_of` it. An
 # installed package has the folder that it was found in, no path, and the hash of all its code.
@@ -67,17 +70,34 @@ def code_in(data: bytes) -> bytes:
                     if flags & allocated and kind not in (note, no_bits)) or data
 
 
+def hashes_of(data: bytes) -> Hashes:
+    return Hashes(*(hashlib.sha256(one).digest() for one in (data, code_in(data))))
+
+
 def hash_of(module: Globals, of_code: bool = False) -> bytes | None:
     file = module["__file__"]
     if file not in hashes:
         read = getattr(module.get("__loader__"), "get_data", lambda path: Path(path).read_bytes())
         try:
             data = read(file)
-            hashes[file] = Hashes(*(hashlib.sha256(one).digest() for one in (data, code_in(data))))
+            early = imported.get(os.path.abspath(file))
+            hashes[file] = early[0] if early else hashes_of(data)
         except OSError:
             hashes[file] = None
     found = hashes[file]
     return None if found is None else found.code if of_code else found.file
+
+
+def note_import(event: str, details: tuple[Any, ...]) -> None:
+    """An audit hook. Python raises `exec` for a module's code, and `import` to load a library."""
+    if event not in ("exec", "import"):
+        return
+    file = details[1] if event == "import" else getattr(details[0], "co_filename", None)
+    if isinstance(file, str) and os.path.isabs(file) and not (is_installed(file)
+                                                              or is_standard(file)):
+        with contextlib.suppress(OSError):
+            data = Path(file).read_bytes()
+            imported[os.path.abspath(file)] = hashes_of(data), data if event == "exec" else None
 
 
 def command() -> bytes | None:
@@ -176,23 +196,12 @@ def read_new() -> None:
 
 @functools.cache
 def meaning_of(file: str) -> str:
-    """A hash without comments and docstrings, in which a generator may say when it ran."""
-    try:
-        with warnings.catch_warnings():
-            warnings.simplefilter("ignore")
-            tree = ast.parse(Path(file).read_bytes())
-    except (OSError, SyntaxError, ValueError, RecursionError, MemoryError):
-        return (hash_of({"__file__": file}, True) or b"").hex()
-    # `ast.dump` would recurse through a long formula.
-    whole = hashlib.sha256()
-    for node in ast.walk(tree):
-        if isinstance(node, ast.Expr) and isinstance(node.value, ast.Constant):
-            node.value.value = None
-        for _, field in ast.iter_fields(node):
-            for one in [len(field), *field] if isinstance(field, list) else [field]:
-                text = type(one).__name__ if isinstance(one, ast.AST) else one
-                whole.update((hex(one) if type(one) is int else ascii(text)).encode())
-    return whole.hexdigest()
+    """See `_meaning`. A file that is no source text has the hash of its code."""
+    with contextlib.suppress(OSError):
+        text = imported[file][1] if file in imported else Path(file).read_bytes()
+        if text is not None and (meaning := _meaning.hash_of_source(text)):
+            return meaning
+    return (hash_of({"__file__": file}, True) or b"").hex()
 
 
 def machine() -> str:

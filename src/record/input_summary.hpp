@@ -31,6 +31,8 @@ struct InputForm {
   std::vector<double> slack{};
   std::vector<double> root_slack{};
   std::vector<double> zero_slack{};  ///< Of `sums`, for zeros that a sum in `double` has missed.
+  /// Of bytes of unknown type. See `Halves`. It is not stored either.
+  bool may_be_floats = false;
   static auto fields(auto& s) {
     return std::tie(s.order, s.bytes, s.digest, s.sums, s.root_sums, s.norms);
   }

@@ -101,6 +101,14 @@ InputForm with_sums(const comm::Communicator& comm, const InputPart& values,
     });
     sums.finish(comm, form.bytes / sizeof(T), share, form);
   });
+  if (values.numbers != Numbers::unknown) return form;
+  Halves halves;
+  order.walk([&](auto offset, auto place, auto length) {
+    place /= sizeof(float);
+    for_each_value<float>(values.bytes.subspan(offset, length),
+                          [&](double value) { halves.add(value, place++); });
+  });
+  form.may_be_floats = halves.may_be_floats(comm);
   return form;
 }
 

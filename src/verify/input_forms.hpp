@@ -84,6 +84,26 @@ void for_each_value(std::span<const std::byte> bytes, const Work& work) {
   }
 }
 
+/// Bytes of unknown type may be floats, or half as many doubles. An edit of a float is a change in
+/// the last digits of the double whose low half it is. But a real double's low half is noise, and
+/// read as a float it has any size.
+class Halves {
+ public:
+  /// Of the float at that `place`.
+  void add(double value, std::uint64_t place) {
+    const bool is_wild = std::abs(value) > 1e12 || std::isnan(value) ||
+                         (std::abs(value) < 1e-12 && std::abs(value) >= FLT_MIN);
+    if (is_wild) surplus_ += place % 2 == 0 ? 1 : -2;
+  }
+  /// Whether the low halves are wild at most twice as often as the high ones. Collective.
+  [[nodiscard]] bool may_be_floats(const comm::Communicator& comm) const {
+    return comm.all_reduce(surplus_, MPI_SUM) <= 0;
+  }
+
+ private:
+  std::int64_t surplus_ = 0;
+};
+
 /// Takes a rank's bytes from `offset` on, which are those from `place` on in an order.
 using Take = std::function<void(std::int64_t offset, std::int64_t place, std::int64_t length)>;
 using Walk = std::function<void(const Take&)>;

@@ -78,20 +78,24 @@ void InputTiles::keep(checkpoint::Checkpointer& checkpointer, const TiledInput& 
   }
 }
 
-// Bytes of unknown type have changed only as much as both readings say.
-auto InputTiles::change_since(checkpoint::Checkpointer& checkpointer,
-                              const TiledInput& stored) const -> Change {
+// Bytes of unknown type have changed only as much as both readings say. But if they may be floats,
+// a change in a few tiles is an edit: the round-off of doubles would not spare all the others.
+auto InputTiles::change_since(checkpoint::Checkpointer& checkpointer, const TiledInput& stored,
+                              bool may_be_floats) const -> Change {
   Change least{InputChange::kCertain};
+  auto as_floats = InputChange::kNone;
   for (const Reading& reading : readings_) {
     std::vector<double> then(2 * reading.tiles.size());
     checkpointer.recall(row_of(stored, reading.value_bytes, reading.portion, then));
     auto [kind, is_local] = change_of(reading, then);
+    if (may_be_floats && &reading == &readings_.front() && kind == InputChange::kCertain)
+      as_floats = is_local ? kind : InputChange::kAsFloats;
     // The low half of what is read as a double may be a number of its own.
     if (&reading != &readings_.front() && kind == InputChange::kPossible)
       kind = InputChange::kLikely;
     least = {std::min(least.kind, kind), least.is_local || is_local};
   }
-  return least;
+  return {std::max(least.kind, as_floats), least.is_local};
 }
 
 // The slacks are those of a form. But a quiet tile may have the round-off of the rest, as after a

@@ -30,7 +30,7 @@ class InputTiles {
   void keep(checkpoint::Checkpointer& checkpointer, const TiledInput& as) const;
   /// As if those of the store were known to be in the same order.
   [[nodiscard]] Change change_since(checkpoint::Checkpointer& checkpointer,
-                                    const TiledInput& stored) const;
+                                    const TiledInput& stored, bool may_be_floats) const;
 
  private:
   /// The values as one real type.

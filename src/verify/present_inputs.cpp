@@ -114,6 +114,7 @@ Kind change_of(const InputForm& then, const InputForm& now, const InputColumn& c
     if (now.bytes % sizeof(float) == 0 && are_near(0, floats)) return kPossible;
     if (now.bytes % sizeof(double) != 0 || !are_near(floats, count)) return kCertain;
     // The low half of what is read as a double may be a number of its own.
+    if (now.may_be_floats) return kAsFloats;
     return are_rounded(floats, count) ? kPossible : kLikely;
   }
   if (!are_near(0, count)) return kCertain;
@@ -310,9 +311,12 @@ std::vector<std::int64_t> common_extents(const comm::Communicator& comm, const P
 }
 
 std::string text_of(Kind kind, const std::string& input) {
-  constexpr std::array kHow{"", "has another size or order, or slightly other values",
+  constexpr std::array kHow{"",
+                            "has another size or order, or slightly other values",
                             "has other values on these ranks",
-                            "has changed as the size of the boxes has", "has other values"};
+                            "has other values, if its bytes are of the type float",
+                            "has changed as the size of the boxes has",
+                            "has other values"};
   return fmt::format("the input {} {}", input, kHow.at(kind));
 }
 
@@ -347,6 +351,7 @@ void for_each_field(InputSummaries& summaries, const auto& each) {
     for (InputColumn& column : input.columns) {
       for (InputForm& form : column.forms) {
         for (auto* slack : {&form.slack, &form.root_slack, &form.zero_slack}) each(*slack);
+        each(form.may_be_floats);
       }
     }
   }
@@ -432,7 +437,7 @@ std::optional<Kind> PresentInputs::change_of_tiles(checkpoint::Checkpointer& che
     const bool is_near = comm_->all(change_of(then.form, now, column) != kCertain);
     if (!is_near && (order == InputForm::kByRank || order == InputForm::kMaybe)) continue;
     const InputTiles tiles(*comm_, values, orders[i]);
-    auto [kind, is_local] = tiles.change_since(checkpointer, then);
+    auto [kind, is_local] = tiles.change_since(checkpointer, then, now.may_be_floats);
     if (!is_near && !is_local) continue;
     if (then.boxes != summaries_.boxes) {
       if (order == InputForm::kByRank || order == InputForm::kMaybe) kind = std::min(kind, kLikely);

@@ -19,11 +19,15 @@ struct InputChange {
     kNone,
     kPossible,  ///< Round-off, other boxes or more steps are as likely a cause as an edit.
     kLikely,    ///< Unless its values depend on the boxes.
+    kAsFloats,  ///< Bytes of unknown type have changed if they are floats, and hardly as doubles.
     kScaled,    ///< Some numbers have changed by just the ratio of the boxes' sizes.
     kCertain,
   };
   Kind kind = kNone;
   std::string what{};
+
+  /// Whether a start by hand may go on only if test steps show that the step is the same.
+  [[nodiscard]] bool needs_probes() const { return kind == kAsFloats || kind == kScaled; }
 };
 
 /// Its calls are collective, and give the same on every rank.

@@ -115,12 +115,14 @@ struct Loss {
   }
 };
 
-/// The groups in which the sources of an `advance` are fired, in the order of their onsets.
+/// The groups in which the sources of an `advance` are fired for tiles, in the order of their
+/// onsets.
 struct Firings {
+  static constexpr std::size_t kMostGroups = 32;
+
   std::vector<std::uint8_t> of_source{};  ///< From 1, or 0 if it never fires.
   std::vector<std::int64_t> first_onsets{};
   std::vector<std::int64_t> last_onsets{};
-  friend bool operator==(const Firings&, const Firings&) = default;
   static auto fields(auto& s) { return std::tie(s.of_source, s.first_onsets, s.last_onsets); }
 };
 
@@ -179,10 +181,11 @@ struct Identity {
   /// The sum of each of `StepProjections::lone_sources`.
   std::vector<double> lone_sources{};
 
-  /// These three are in a later section, and none before format 16.
+  /// The rest are in a later section, and none before format 16.
   /// If the initial state has tiles: a digest of its bits and boxes, or 1 if that is not known.
   std::optional<std::uint64_t> start_digest{};
-  std::optional<Firings> firings{};  ///< With none, the sources of each onset are a group.
+  bool has_start_parts = false;  ///< Whether those tiles have sums of their parts too.
+  std::optional<Firings> firings{};
   std::optional<SourceMarks> source_marks{};
 
   [[nodiscard]] bool knows_solver() const { return !sizes.empty(); }

@@ -8,7 +8,6 @@
 #include <map>
 #include <numeric>
 #include <optional>
-#include <set>
 #include <string>
 #include <utility>
 
@@ -16,111 +15,15 @@
 #include "base/nonzeros.hpp"
 #include "record/nodes.hpp"
 #include "verify/identity.hpp"
+#include "verify/onsets.hpp"
 
 namespace sbx::run {
 namespace {
-
-constexpr std::int64_t kNever = INT64_MAX;
 
 std::vector<double> weights_of_sources(std::size_t count) {
   std::vector<double> weights(count);
   for (std::size_t i = 0; i < count; ++i) weights[i] = weight_of_source(i);
   return weights;
-}
-
-/// The first onsets at which a source begins that may be too faint to show in a group's sum.
-// The step may scale any source. So all are fired twice, the second time each by a factor of its
-// own, and the ratio at a loud node names the source that is heard there.
-std::set<std::int64_t> onsets_of_unheard(const LocalSteps& steps,
-                                         std::span<const std::uint8_t> scales,
-                                         std::span<const std::int64_t> onsets) {
-  constexpr double kLoud = 1e-3;
-  constexpr std::size_t kMostNodes = 1 << 20;
-  constexpr std::size_t kMostOnsets = 64;
-  Trial& trial = steps.trial();
-  State& state = trial.state();
-  const auto count = static_cast<double>(onsets.size());
-  const auto fire = [&](double slope) {
-    std::vector<double> amplitudes(onsets.size());
-    for (std::size_t i = 0; i < onsets.size(); ++i) {
-      if (onsets[i] == kNever) continue;
-      amplitudes[i] = weight_of_source(i) * std::max(unit_of_scale(scales[i]), kLeastUnit) *
-                      (1 + slope * static_cast<double>(i + 1));
-    }
-    trial.from_rest([&] { trial.advance(amplitudes); });
-  };
-
-  fire(0);
-  const auto sizes = steps.sizes();
-  double loudest = 0;
-  for (std::size_t array = 0; const double largest : state.largest()) {
-    if (const double size = sizes[array++]; size > 0) loudest = std::max(loudest, largest / size);
-  }
-  std::vector<std::vector<std::pair<std::size_t, double>>> loud_nodes(state.size());
-  state.for_each([&](auto values, std::size_t array) {
-    const double least = kLoud * loudest * sizes[array];
-    auto& nodes = loud_nodes[array];
-    for (std::size_t i = 0; least > 0 && i < values.size() && nodes.size() < kMostNodes; ++i) {
-      if (std::abs(values[i]) > least) nodes.emplace_back(i, values[i]);
-    }
-  });
-
-  fire(1 / count);
-  std::vector<std::uint64_t> heard(onsets.size() / 64 + 1);
-  const double round_off = 8 * trial.subject().precision * count;
-  state.for_each([&](auto values, std::size_t array) {
-    for (const auto& [node, before] : loud_nodes[array]) {
-      const double name = (values[node] / before - 1) * count - 1;
-      if (!(name > -0.5 && name < count - 0.5)) continue;
-      const auto i = static_cast<std::size_t>(std::lround(name));
-      if (std::abs(name - static_cast<double>(i)) <= round_off)
-        heard[i / 64] |= std::uint64_t{1} << i % 64;
-    }
-  });
-  trial.subject().comm->start_all_reduce(std::span(heard), MPI_BOR).wait();
-
-  std::set<std::int64_t> unheard;
-  for (std::size_t i = 0; i < onsets.size(); ++i) {
-    if (onsets[i] != kNever && (heard[i / 64] >> i % 64) % 2 == 0) unheard.insert(onsets[i]);
-    if (unheard.size() > kMostOnsets) unheard.erase(*unheard.rbegin());
-  }
-  return unheard;
-}
-
-// Each group takes a test step. While the onsets are few, each has its own. A long list of sources
-// may need tiles for each group, and so gets fewer. An onset with a faint source stays apart.
-Firings group_by_onset(const LocalSteps& steps, std::span<const std::uint8_t> scales,
-                       std::span<const std::int64_t> onsets) {
-  constexpr std::size_t kLongList = 1024;
-  const std::size_t few = onsets.size() > kLongList ? 32 : 192;
-  constexpr std::size_t kGroups = 16;
-  std::map<std::int64_t, std::uint8_t> groups;
-  for (const std::int64_t onset : onsets) groups[onset] = 0;
-  groups.erase(kNever);
-  const std::size_t each = groups.size() <= few ? 1 : (groups.size() - 1) / kGroups + 1;
-  const auto apart = each > 1 ? onsets_of_unheard(steps, scales, onsets) : std::set<std::int64_t>();
-  Firings firings;
-  std::size_t shared = 0;
-  for (std::size_t i = 0; auto& [onset, group] : groups) {
-    const bool is_apart = apart.contains(onset);
-    if (i++ % each == 0) shared = 0;
-    if (is_apart || shared == 0) firings.first_onsets.push_back(onset);
-    const std::size_t newest = firings.first_onsets.size();
-    if (!is_apart && shared == 0) shared = newest;
-    group = static_cast<std::uint8_t>(is_apart ? newest : shared);
-    firings.last_onsets.resize(newest);
-    firings.last_onsets[group - 1] = onset;
-  }
-  for (const std::int64_t onset : onsets) firings.of_source.push_back(groups[onset]);
-  return firings;
-}
-
-void move_to_groups(std::vector<std::int64_t>& onsets, const Firings& firings, std::int64_t end) {
-  for (std::size_t i = 0; i < onsets.size(); ++i) {
-    const std::size_t group = i < firings.of_source.size() ? firings.of_source[i] : 0;
-    const std::int64_t onset = group > 0 ? firings.first_onsets[group - 1] : kNever;
-    onsets[i] = onset < end ? onset : kNever;
-  }
 }
 
 /// The first sources that have the onset of another, in the order of their onsets.
@@ -381,26 +284,8 @@ StepProjections Amplitudes::mark_amplitudes(Trial& trial, std::span<const std::u
   return {std::move(sources)};
 }
 
-StepProjections Amplitudes::mark(const LocalSteps& steps) const {
-  Firings firings;
-  StepProjections marks = mark(steps, scales(), {}, [&](std::vector<std::int64_t>& onsets) {
-    firings = group_by_onset(steps, scales(), onsets);
-    move_to_groups(onsets, firings, std::ssize(projections_));
-  });
-  marks.firings = std::move(firings);
-  return marks;
-}
-
-StepProjections Amplitudes::mark_as(const Identity& stored, const LocalSteps& steps,
-                                    const StoredSums& sums) const {
-  return mark(steps, stored.scales, sums, [&](std::vector<std::int64_t>& onsets) {
-    if (stored.firings) move_to_groups(onsets, *stored.firings, std::ssize(projections_));
-  });
-}
-
-StepProjections Amplitudes::mark(
-    const LocalSteps& steps, std::span<const std::uint8_t> scales, const StoredSums& stored,
-    const std::function<void(std::vector<std::int64_t>& onsets)>& group) const {
+StepProjections Amplitudes::mark(const LocalSteps& steps, std::span<const std::uint8_t> scales,
+                                 const StoredSums& stored) const {
   const auto own = this->scales();
   std::vector<double> units(own.size(), 1);
   for (std::size_t i = 0; i < units.size() && !scales.empty(); ++i)
@@ -419,28 +304,24 @@ StepProjections Amplitudes::mark(
   };
   if (!empty()) trial_->list_sources(note);
   trial_->subject().comm->broadcast(onsets, 0);
-  const auto own_onsets = onsets;
-  group(onsets);
-  auto answers = project_places(steps, units, onsets);
+  auto tests = weights_of_sources(own.size());
+  for (std::size_t i = 0; i < tests.size(); ++i) tests[i] *= std::max(units[i], kLeastUnit);
+  auto answers = project_onsets(steps, onsets, tests);
   const bool are_known = !stored.lone_sources.empty() &&
                          trial_->subject().comm->all(show_lone_sources(answers, stored));
   return {std::move(sources), std::move(answers),
-          project_lone_sources(steps, units, own_onsets, onsets,
-                               are_known ? stored.lone_sources : std::span<const double>())};
+          project_lone_sources(steps, units, onsets,
+                               are_known ? stored.lone_sources : std::span<const double>()),
+          group_onsets(onsets)};
 }
 
 // In a step's sum, a loud source hides a faint one, which may be all that a receiver hears. Each
 // takes a step of its own here, so a long list is not taken whole.
 std::vector<LoneSource> Amplitudes::project_lone_sources(const LocalSteps& steps,
                                                          std::span<const double> units,
-                                                         std::span<const std::int64_t> own_onsets,
                                                          std::span<const std::int64_t> onsets,
                                                          std::span<const double> known) const {
-  auto chosen = first_in_company(onsets);
-  const std::size_t by_group = chosen.size();
-  for (const std::size_t source : first_in_company(own_onsets)) {
-    if (std::ranges::count(chosen, source) == 0) chosen.push_back(source);
-  }
+  const auto chosen = first_in_company(onsets);
   if (chosen.empty()) return {};
   const auto fire = [&](std::size_t i) {
     std::vector<double> amplitudes(onsets.size());
@@ -451,28 +332,8 @@ std::vector<LoneSource> Amplitudes::project_lone_sources(const LocalSteps& steps
   for (const double sum : known) answers.push_back({sum});
   if (answers.size() != chosen.size()) answers = steps.project_from_rest(chosen.size(), fire);
   std::vector<LoneSource> lone;
-  for (std::size_t i = 0; i < chosen.size(); ++i)
-    lone.push_back({i < by_group ? onsets[chosen[i]] : own_onsets[chosen[i]], answers[i]});
+  for (std::size_t i = 0; i < chosen.size(); ++i) lone.push_back({onsets[chosen[i]], answers[i]});
   return lone;
-}
-
-std::vector<Projection> Amplitudes::project_places(const LocalSteps& steps,
-                                                   std::span<const double> units,
-                                                   std::span<const std::int64_t> onsets) const {
-  std::vector<std::int64_t> firings;
-  std::ranges::copy(std::set(onsets.begin(), onsets.end()), std::back_inserter(firings));
-  std::erase(firings, kNever);
-  const auto weights = weights_of_sources(onsets.size());
-  const auto projections = steps.project_from_rest(firings.size(), [&](std::size_t firing) {
-    std::vector<double> amplitudes(onsets.size());
-    for (std::size_t i = 0; i < amplitudes.size(); ++i) {
-      if (onsets[i] == firings[firing]) amplitudes[i] = weights[i] * std::max(units[i], kLeastUnit);
-    }
-    trial_->advance(amplitudes);
-  });
-  std::vector<Projection> by_step(projections_.size());
-  for (std::size_t i = 0; i < firings.size(); ++i) by_step[firings[i]] = projections[i];
-  return by_step;
 }
 
 }  // namespace sbx::run

@@ -57,13 +57,12 @@ class Amplitudes {
   [[nodiscard]] bool forces_anyway() const;
   /// For each source, 0 if it never fires, or else `128 + k`, where `4^k` is just over its peak.
   [[nodiscard]] std::vector<std::uint8_t> scales() const;
-  /// For each step, of its amplitudes and of where the group of sources acts that begins in it.
-  /// Sources differ in their units, so each is taken on its own scale.
-  [[nodiscard]] StepProjections mark(const LocalSteps& steps) const;
-  /// The same on a store's scales and in its groups. If it has no scales, as from 0.3, all are 1.
-  /// The sources are not fired alone if each step's sum has all the digits of the store's `sums`.
-  [[nodiscard]] StepProjections mark_as(const Identity& stored, const LocalSteps& steps,
-                                        const StoredSums& sums = {}) const;
+  /// For each step, of its amplitudes and of where the sources act that fire first in it. Sources
+  /// differ in their units, so each is taken on its scale: that in `scales`, or else its own. If
+  /// there are none, as in a store of 0.3, all are 1.
+  /// The sources are not fired alone if each step's sum has all the digits of a store's.
+  [[nodiscard]] StepProjections mark(const LocalSteps& steps, std::span<const std::uint8_t> scales,
+                                     const StoredSums& stored = {}) const;
   /// The amplitudes' part of `mark` on a store's `scales`. It takes no step, and lists them once.
   [[nodiscard]] static StepProjections mark_amplitudes(Trial& trial,
                                                        std::span<const std::uint8_t> scales);
@@ -77,18 +76,10 @@ class Amplitudes {
 
   [[nodiscard]] std::uint64_t digest(const LocalSteps& steps, double probe,
                                      std::span<const double> amplitudes) const;
-  /// `group` may move each source's onset to that of its group.
-  [[nodiscard]] StepProjections mark(
-      const LocalSteps& steps, std::span<const std::uint8_t> scales, const StoredSums& stored,
-      const std::function<void(std::vector<std::int64_t>& onsets)>& group) const;
-  [[nodiscard]] std::vector<Projection> project_places(const LocalSteps& steps,
-                                                       std::span<const double> units,
-                                                       std::span<const std::int64_t> onsets) const;
-  /// `onsets` are those of the sources' groups.
-  [[nodiscard]] std::vector<LoneSource> project_lone_sources(
-      const LocalSteps& steps, std::span<const double> units,
-      std::span<const std::int64_t> own_onsets, std::span<const std::int64_t> onsets,
-      std::span<const double> known) const;
+  [[nodiscard]] std::vector<LoneSource> project_lone_sources(const LocalSteps& steps,
+                                                             std::span<const double> units,
+                                                             std::span<const std::int64_t> onsets,
+                                                             std::span<const double> known) const;
   [[nodiscard]] bool each_acts(const LocalSteps& steps) const;
   /// Whether the results of these steps add up to under `share` of the first.
   [[nodiscard]] bool cancel(const LocalSteps& steps, const std::vector<Term>& terms, double share,

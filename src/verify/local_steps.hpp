@@ -63,6 +63,8 @@ class LocalSteps {
   [[nodiscard]] Projection projection_of_digested() const;
   /// The same for one array, per unit of a probe's `amplitude`.
   [[nodiscard]] Projection projection(std::size_t array, double amplitude) const;
+  /// Adds the `value` at one `node` to a `projection()`.
+  void add_value(Projection& projection, std::size_t array, std::int64_t node, double value) const;
   /// From now on, the next two calls leave out the steps whose results are in it. It may be null.
   void follow(SweepLog* log) { log_ = log; }
   void remove_log() const {
@@ -71,10 +73,15 @@ class LocalSteps {
   /// Collective. The totals of `step(i)`, for each `i` under `count`.
   [[nodiscard]] std::vector<Swept> take_each(std::size_t count, const SweepStep& step) const;
   /// Collective. What `step(i)` truly makes of a state at rest, for each `i` under `count`.
+  /// Unless a log is followed, a lone step's result stays in the arrays.
   std::vector<Projection> project_from_rest(std::size_t count,
-                                            const std::function<void(std::size_t)>& step) const;
+                                            const std::function<void(std::size_t)>& step,
+                                            std::vector<StepParts>* parts = nullptr) const;
   /// Whether that has met a source which stores before version 9 had missed.
   [[nodiscard]] bool has_heard_more() const { return has_heard_more_; }
+  /// A store from before then needs that asked of each onset in a step of its own.
+  void keep_onsets_apart() { keeps_onsets_apart_ = true; }
+  [[nodiscard]] bool keeps_onsets_apart() const { return keeps_onsets_apart_; }
   /// A copy whose `project_from_rest` gives what it gave when the `stored` identity was taken.
   [[nodiscard]] LocalSteps as_for(const Identity& stored) const;
 
@@ -84,6 +91,9 @@ class LocalSteps {
   [[nodiscard]] std::vector<exchange::Use> worth_keeping(std::int64_t n,
                                                          std::vector<exchange::Use> uses) const;
   void require_results_used(std::int64_t n, std::span<const exchange::Use> uses) const;
+  [[nodiscard]] bool has_energy(std::size_t array) const {
+    return array < findings_->shares.size() && findings_->shares[array] > 0;
+  }
   void add_to(Projection& projection, std::size_t array, double amplitude) const;
 
   Trial* trial_;
@@ -93,6 +103,7 @@ class LocalSteps {
   std::vector<double> noise_;
   SweepLog* log_ = nullptr;
   bool hears_all_ = true;
+  bool keeps_onsets_apart_ = false;
   mutable bool has_heard_more_ = false;
 };
 

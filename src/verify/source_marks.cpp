@@ -16,6 +16,7 @@ namespace sbx::run {
 namespace {
 
 constexpr const char* kSumsField = "sbx.identity.amplitudes";
+constexpr const char* kPartsField = "sbx.identity.step_parts";
 constexpr const char* kTilesField = "sbx.identity.places";
 /// A step's sum is fine enough for so many sources, and for so many nodes as loud as the loudest.
 constexpr std::int64_t kFewSources = 16;
@@ -46,6 +47,13 @@ std::vector<Shot> shots_of(const SourceMarks& marks, const Firings& firings,
       shots.push_back({place, group, *own.rbegin()});
   }
   return shots;
+}
+
+/// The last step of the group that begins in step `first`. A step with no group stands alone.
+std::int64_t last_of_group(const Firings& firings, std::int64_t first) {
+  const auto found = std::ranges::find(firings.first_onsets, first);
+  if (found == firings.first_onsets.end()) return first;
+  return firings.last_onsets[found - firings.first_onsets.begin()];
 }
 
 /// Of the `group` from 1, or of all for 0.
@@ -129,19 +137,18 @@ std::vector<std::int64_t> loud_steps(const comm::Communicator& comm,
   return chosen;
 }
 
-/// The first onsets of the loudest groups whose sums could hide a source. Rank 0's count.
+/// The first onsets of the groups in which an onset's sum could hide a source. Rank 0's count.
 std::vector<std::int64_t> wide_groups(const comm::Communicator& comm, const StepProjections& marks,
                                       double strongest) {
-  constexpr std::size_t kMostGroups = 32;
-  const auto squares = [&](std::int64_t n) { return marks.answers[n].squares; };
-  std::vector<std::int64_t> onsets = marks.firings.first_onsets;
-  std::erase_if(onsets,
-                [&](std::int64_t n) { return !(squares(n) > kFewNodes * strongest * strongest); });
-  std::ranges::sort(onsets, std::greater(), squares);
-  onsets.resize(std::min(onsets.size(), kMostGroups));
-  std::ranges::sort(onsets);
-  comm.broadcast(onsets, 0);
-  return onsets;
+  std::vector<std::int64_t> firsts = marks.firings.first_onsets;
+  std::erase_if(firsts, [&](std::int64_t first) {
+    const auto group = std::span(marks.answers).first(last_of_group(marks.firings, first) + 1);
+    return std::ranges::none_of(group.subspan(first), [&](const Projection& onset) {
+      return onset.squares > kFewNodes * strongest * strongest;
+    });
+  });
+  comm.broadcast(firsts, 0);
+  return firsts;
 }
 
 /// Whether a tile of the state is further from `then` than round-off and a faint source could take
@@ -187,6 +194,19 @@ Field<double> sums_row(const Portion& portion, std::vector<double>& numbers) {
   return kept_row(kSumsField, numbers, 2 * portion.first, 2 * portion.total);
 }
 
+/// Rank 0 has them all.
+Field<double> parts_row(const Subject& subject, const Identity& identity,
+                        std::vector<double>& numbers) {
+  const auto total = identity.projected_steps * static_cast<std::int64_t>(StepParts::kCount);
+  numbers.resize(subject.comm->rank() == 0 ? total : 0);
+  return kept_row(kPartsField, numbers, 0, total);
+}
+
+/// Whether a store has the `StepParts` of each step.
+bool has_parts(const Identity& identity) {
+  return !identity.by_amplitudes && !identity.source_marks.value().steps.empty();
+}
+
 }  // namespace
 
 std::int64_t find_suspects(const Identity& stored, const StepProjections& now,
@@ -210,25 +230,31 @@ std::int64_t find_suspects(const Identity& stored, const StepProjections& now,
     suspects = 1;
   const auto& places = stored.by_amplitudes ? now.answers : now.sources;
   const auto then = sums.subspan(stored.by_amplitudes ? stored.projected_steps : 0);
-  for (int bit = 1; const std::int64_t n : marks.steps) {
-    if (n < std::min(end, std::ssize(places)) &&
-        differ(places[n].sum, then[n], kFloatShare / 100 * marks.strongest))
-      suspects |= std::int64_t{1} << bit;
+  for (std::int64_t n = 0; has_parts(stored) && n < std::min(end, std::ssize(now.parts)); ++n) {
+    if (differ(places[n].sum, then[n], kFloatShare / 100 * marks.strongest)) suspects = 1;
+  }
+  const Firings firings = stored.firings.value_or(Firings{});
+  for (int bit = 1; const std::int64_t first : marks.steps) {
+    // A group's tiles say nothing of its past once a source that is yet to fire has been edited.
+    const std::int64_t last = last_of_group(firings, first);
+    bool is_suspect = false;
+    bool is_edited = last >= all;
+    for (std::int64_t n = first; n <= last && !is_edited && !places.empty(); ++n) {
+      const auto& [sum, squares, unused] = places[n];
+      is_suspect |= n < end && differ(sum, then[n], kFloatShare / 100 * marks.strongest);
+      is_edited = n >= end && differ(sum, then[n], kFloatShare * std::sqrt(squares));
+    }
+    if (is_suspect && !is_edited) suspects |= std::int64_t{1} << bit;
     ++bit;
   }
   return suspects;
 }
 
-void note_moved_source(const Identity& stored, std::int64_t n, std::int64_t steps_done,
-                       Comparison& found) {
-  std::int64_t last = n;
-  for (std::size_t i = 0; stored.firings && i < stored.firings->first_onsets.size(); ++i)
-    last = stored.firings->first_onsets[i] == n ? stored.firings->last_onsets[i] : last;
-  const std::string when =
-      last > n ? fmt::format("in steps {} to {}", n, last) : fmt::format("at step {}", n);
-  found.difference = fmt::format("its sources {}{} acted otherwise, as when one has moved",
-                                 stored.by_amplitudes ? "that fired first " : "", when);
-  found.may_be_to_come = last >= steps_done;
+std::string describe_moved_source(const Identity& stored, std::int64_t first, std::int64_t last) {
+  const std::string when = last > first ? fmt::format("in steps {} to {}", first, last)
+                                        : fmt::format("at step {}", first);
+  return fmt::format("its sources {}{} acted otherwise, as when one has moved",
+                     stored.by_amplitudes ? "that fired first " : "", when);
 }
 
 void mark_sources(Trial& trial, const Identity& identity, Signature& signature) {
@@ -274,15 +300,24 @@ void keep_source_marks(const Subject& subject, const Signature& signature, Ident
   }
   if (marks.steps.empty()) return;
   auto numbers = signature.source_tiles;
-  const auto shots = shots_of(marks, signature.like(identity).value().firings, signature.scales);
+  const StepProjections& of_steps = signature.like(identity).value();
+  const auto shots = shots_of(marks, of_steps.firings, signature.scales);
   subject.checkpointer->keep(tiles_row(subject, numbers, shots.size()));
+  if (!has_parts(identity)) return;
+  std::vector<double> parts;
+  for (const StepParts& step : of_steps.parts)
+    parts.insert(parts.end(), step.sums.begin(), step.sums.end());
+  subject.checkpointer->keep(parts_row(subject, identity, parts));
 }
 
 StoredSourceMarks::StoredSourceMarks(const Subject& subject, const Identity& stored,
                                      std::uint64_t suspects)
     : stored_(&stored), marks_(&stored.source_marks.value()), suspects_(suspects) {
-  if (suspects % 2 != 0)
-    subject.checkpointer->recall(sums_row({*subject.comm, marks_->sources}, sums_));
+  if (suspects % 2 != 0) {
+    subject.checkpointer->recall(stored.by_amplitudes
+                                     ? sums_row({*subject.comm, marks_->sources}, sums_)
+                                     : parts_row(subject, stored, sums_));
+  }
   if (suspects < 2) return;
   const auto shots = shots_of(*marks_, stored.firings.value_or(Firings{}), stored.scales);
   subject.checkpointer->recall(tiles_row(subject, tiles_, shots.size()));
@@ -303,10 +338,38 @@ void StoredSourceMarks::compare(Trial& trial, const Signature& signature, std::i
     take_shot(trial, *marks_, firings, stored_->scales, shots[shot]);
     const auto then = std::span(tiles_).subspan(std::min(kSums * shot, tiles_.size()));
     if (!has_moved(trial, *stored_, then, kSums * shots.size(), share, spread)) continue;
-    note_moved_source(*stored_, marks_->steps[shots[shot].place], steps_done, found);
+    const std::int64_t first = marks_->steps[shots[shot].place];
+    const std::int64_t last = last_of_group(firings, first);
+    found.difference = describe_moved_source(*stored_, first, last);
+    found.may_be_to_come = last >= steps_done;
     return;
   }
-  if (suspects_ % 2 != 0) compare_amplitudes(trial, steps_done, found);
+  if (suspects_ % 2 == 0) return;
+  stored_->by_amplitudes ? compare_amplitudes(trial, steps_done, found)
+                         : compare_parts(*subject.comm, signature, steps_done, found);
+}
+
+// The parts are of the arrays with energy, which another energy function may count otherwise.
+void StoredSourceMarks::compare_parts(const comm::Communicator& comm, const Signature& signature,
+                                      std::int64_t steps_done, Comparison& found) const {
+  const auto has_energy = [](std::uint8_t role) { return role == 0; };
+  if (!signature.recipe ||
+      !std::ranges::equal(signature.recipe->outputs, marks_->roles, {}, has_energy, has_energy))
+    return;
+  const auto& parts =
+      (signature.as_stored ? signature.as_stored : signature.of_sweep).value().parts;
+  const auto end = std::min({steps_done, stored_->projected_steps, std::ssize(parts)});
+  std::vector<StepParts::Sums> then(sums_.size() / StepParts::kCount);
+  StepParts::Sums peaks{};
+  for (std::size_t i = 0; i < sums_.size(); ++i) {
+    const std::size_t part = i % StepParts::kCount;
+    then[i / StepParts::kCount][part] = sums_[i];
+    peaks[part] = std::max(peaks[part], std::abs(sums_[i]));
+  }
+  std::int64_t n = then.empty() ? end : 0;
+  while (n < end && !parts[n].has_odd_part(then[n], peaks, marks_->strongest)) ++n;
+  n = comm.all_reduce(n, MPI_MIN);
+  if (n < end) found.difference = describe_moved_source(*stored_, n, n);
 }
 
 // A shorter run may have no amplitudes for all the steps that the store has summed.

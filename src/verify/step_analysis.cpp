@@ -170,10 +170,6 @@ class StepAnalysis {
     return !stored.hears_all_sends && local_.has_heard_more();
   }
 
-  static bool has_other_groups(const Identity& stored, const Firings& own) {
-    return stored.firings ? *stored.firings != own : own.first_onsets != own.last_onsets;
-  }
-
   void look_at_amplitudes() {
     SourceSums& sums = signature_.source_sums;
     const Amplitudes amplitudes(*trial_, [&](std::int64_t n, std::span<const double> values) {
@@ -201,13 +197,13 @@ class StepAnalysis {
     trial_->exchanger().aside([&] {
       signature_.scales = amplitudes.scales();
       auto& marks = signature_.of_amplitudes;
-      trial_->stage(
-          "sources' marks", [&] { marks = amplitudes.mark(local_); }, marks);
       const Identity* stored = plan_->stored;
+      if (stored != nullptr && !stored->hears_all_sends) local_.keep_onsets_apart();
+      trial_->stage(
+          "sources' marks", [&] { marks = amplitudes.mark(local_, signature_.scales); }, marks);
       if (stored != nullptr && stored->by_amplitudes &&
-          (stored->scales != signature_.scales || has_missed_sources(*stored) ||
-           has_other_groups(*stored, marks.value().firings))) {
-        signature_.as_stored = amplitudes.mark_as(*stored, local_.as_for(*stored));
+          (stored->scales != signature_.scales || has_missed_sources(*stored))) {
+        signature_.as_stored = amplitudes.mark(local_.as_for(*stored), stored->scales);
       }
     });
   }
@@ -394,10 +390,13 @@ class StepAnalysis {
       answers.push_back(answers_[n]);
     }
     const auto by = [&](const LocalSteps& local, const std::vector<std::int64_t>& steps) {
-      const auto sources =
-          affine_ ? local.project_from_rest(steps.size(), [&](auto i) { trial_->step(steps[i]); })
-                  : std::vector<Projection>(steps.size());
-      return StepProjections{sweep.by_step(sources), sweep.by_step(answers)};
+      StepProjections marks{std::vector<Projection>(last_step_), sweep.by_step(answers)};
+      if (!affine_) return marks;
+      std::vector<StepParts> parts;
+      const auto step = [&](std::size_t i) { trial_->step(steps[i]); };
+      marks.sources = sweep.by_step(local.project_from_rest(steps.size(), step, &parts));
+      marks.parts = sweep.by_step(parts);
+      return marks;
     };
     // Steps of one kind may still write their own times to a map at rest. Only the first of them is
     // the same step in a longer run. Records with no outline had the last.

@@ -1,6 +1,7 @@
 #include "verify/sweep_log.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <set>
 #include <utility>
@@ -37,19 +38,30 @@ std::vector<Swept> sweep_range(const comm::Communicator& comm, std::size_t first
   std::vector<std::uint64_t> digests;
   std::vector<std::uint64_t> orders;
   std::vector<Projection> projections;
+  std::vector<double> parts;
   for (std::size_t i = first; i < end; ++i) {
     const Swept own = step(i);
     digests.insert(digests.end(), {own.digest, own.sent});
-    orders.insert(orders.end(), {own.order, own.exchanges});
+    // The bits of a size have its order.
+    orders.insert(orders.end(),
+                  {own.order, own.exchanges, std::bit_cast<std::uint64_t>(own.parts.largest)});
+    parts.insert(parts.end(), own.parts.sums.begin(), own.parts.sums.end());
     projections.push_back(own.projection);
   }
   comm.start_all_reduce(std::span(digests), MPI_BXOR).wait();
   comm.start_all_reduce(std::span(orders), MPI_MAX).wait();
   sum_over_ranks(comm, projections);
   std::vector<Swept> totals(projections.size());
+  for (std::size_t i = 0; i < totals.size(); ++i) {
+    totals[i] = {digests[2 * i], orders[3 * i], projections[i], digests[2 * i + 1],
+                 orders[3 * i + 1]};
+    totals[i].parts.largest = std::bit_cast<double>(orders[3 * i + 2]);
+  }
+  if (std::ranges::all_of(totals, [](const Swept& one) { return one.parts.largest == 0; }))
+    return totals;
+  comm.start_all_reduce(std::span(parts), MPI_SUM).wait();
   for (std::size_t i = 0; i < totals.size(); ++i)
-    totals[i] = {digests[2 * i], orders[2 * i], projections[i], digests[2 * i + 1],
-                 orders[2 * i + 1]};
+    std::copy_n(&parts[i * StepParts::kCount], StepParts::kCount, totals[i].parts.sums.begin());
   return totals;
 }
 

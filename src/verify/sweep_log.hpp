@@ -25,6 +25,7 @@ struct Swept {
   std::uint64_t sent = 0;       ///< A digest of that alone.
   std::uint64_t exchanges = 0;  ///< How many it made.
   std::int64_t calls = 0;       ///< Of the step, when a start noted this.
+  StepParts parts{};
 };
 using SweepStep = std::function<Swept(std::size_t)>;
 

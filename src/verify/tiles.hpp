@@ -10,6 +10,7 @@
 
 #include "record/findings.hpp"
 #include "verify/portions.hpp"
+#include "verify/step_parts.hpp"
 
 namespace sbx::run {
 
@@ -32,7 +33,7 @@ struct Projection {
 
 /// What one source alone makes of a state at rest.
 struct LoneSource {
-  std::int64_t onset = 0;  ///< The step in which its group first fires.
+  std::int64_t onset = 0;  ///< The step in which it first fires.
   Projection answer{};
   static auto fields(auto& s) { return std::tie(s.onset, s.answer); }
 };
@@ -41,9 +42,10 @@ struct LoneSource {
 struct StepProjections {
   std::vector<Projection> sources{};
   std::vector<Projection> answers{};
-  /// The first of the sources that share their group with another, in the order of the groups.
+  /// The first of the sources that share their onset with another, in the order of the onsets.
   std::vector<LoneSource> lone_sources{};
-  Firings firings{};  ///< A group's answer is that of its first onset.
+  Firings firings{};
+  std::vector<StepParts> parts{};  ///< Of `sources`, after a sweep. No stage keeps them.
   static auto fields(auto& s) { return std::tie(s.sources, s.answers, s.lone_sources, s.firings); }
 };
 

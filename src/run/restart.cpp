@@ -161,9 +161,9 @@ std::string Run::Impl::decide_restart(const checkpoint::Restored& restored,
   hear_words(comm_, is_independent_, now);
   const bool has_new_word = now.is_independent && !is_independent_;
   is_independent_ = now.is_independent;
-  upstream_.begin(open_.run(), stored
-                                   ? stored->upstream
-                                   : run::UpstreamRecord{.unlisted_format = leeway.stepped_format});
+  upstream_.begin(
+      open_.run(), kind_of_run(),
+      stored ? stored->upstream : run::UpstreamRecord{.unlisted_format = leeway.stepped_format});
   resumed_.stored = {
       .steps = steps_done(),
       .has_ended = resumed_.was_finished || resumed_.is_extended || resumed_.has_branched,
@@ -176,7 +176,8 @@ std::string Run::Impl::decide_restart(const checkpoint::Restored& restored,
       .has_inner_runs = leeway.has_inner_runs,
       .is_sought = restored.is_sought};
   const run::UpstreamChange change = stored ? upstream_.compare() : run::UpstreamChange{};
-  const run::UpstreamChange edits = now.is_restart ? upstream_.find_edits(last_step_) : change;
+  const run::UpstreamChange edits =
+      now.is_restart ? upstream_.find_edits(now.has_steps_left) : change;
   Particulars of{
       .incomparable = restored.is_sought ? checks_.why_incomparable(stored) : "",
       .output_steps = steps_done() > 0 ? comm_.first_of(compare_output_steps()) : "",

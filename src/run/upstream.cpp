@@ -20,6 +20,8 @@ namespace {
 constexpr std::size_t kListedIfIndependent = 64;
 /// A program may solve millions of small problems that save nothing.
 constexpr std::size_t kMostUnsavedOrigins = 4096;
+/// A job whose every restart starts over would never end.
+constexpr std::int64_t kMostSwaps = 3;
 constexpr double kLastDigits = 1e-3;
 /// Records before this one may not say how many steps a run had when it was read.
 constexpr std::uint8_t kFormatWithSteps = 15;
@@ -115,8 +117,9 @@ Upstream::Upstream(const comm::Communicator& comm, const std::filesystem::path& 
 
 Upstream::~Upstream() { Process()->unfinished.erase(this); }
 
-void Upstream::begin(std::uint64_t store, UpstreamRecord stored) {
+void Upstream::begin(std::uint64_t store, std::uint64_t kind, UpstreamRecord stored) {
   store_ = store;
+  kind_ = kind;
   listed_ = std::move(stored);
   gather(false);
   name_runs_of_0_6();
@@ -238,7 +241,7 @@ UpstreamChange Upstream::compare(const std::vector<UpstreamRun>& listed,
 
 // A scratch run comes again in a new store, and perhaps under a new name. A pool of threads may
 // take the runs that it had begun in any order.
-UpstreamChange Upstream::find_edits(std::int64_t last_step) const {
+UpstreamChange Upstream::find_edits(bool has_steps_left) {
   const Index index(present_);
   std::set<const EndedRun*> added;
   for (const EndedRun& now : present_) added.insert(&now);
@@ -261,15 +264,21 @@ UpstreamChange Upstream::find_edits(std::int64_t last_step) const {
     if (now.saves && !repeated.contains(&now) && !is_reordered) present.push_back(now);
   }
   UpstreamChange change = compare(listed, present);
-  // A survey that skips its finished shots opens none, and they are as long as this one.
+  // A run in the place of one that was not read may be an edit, or a scratch run with a random
+  // problem. A new pass is right for both.
+  has_swap_ = change.has_left_out_run && change.has_added_run && !change.has_other_result &&
+              !change.has_other_read && has_steps_left && listed_.swaps < kMostSwaps;
+  if (has_swap_) {
+    change.has_added_run = false;
+    return change;
+  }
+  // A survey that skips its finished shots opens none, and they are like this one.
   const auto is_unread = [](const UpstreamRun& old) { return !old.is_read && old.store != 0; };
   const auto is_open = [&](const UpstreamRun& old) {
     return is_unread(old) && index.successor_of(old) != nullptr;
   };
-  const auto is_peer = [&](const UpstreamRun& old) { return old.result.steps == last_step; };
-  change.has_left_out_run &=
-      std::ranges::any_of(listed_.runs, is_open) ||
-      (std::ranges::any_of(listed, is_unread) && std::ranges::none_of(listed, is_peer));
+  change.has_left_out_run &= std::ranges::any_of(listed_.runs, is_open) ||
+                             (std::ranges::any_of(listed, is_unread) && !listed_.follows_its_like);
   if (!change.has_other_ranks && !is_on_worker_) compare_unsaved_steps(change);
   return change;
 }
@@ -336,11 +345,14 @@ void Upstream::adopt(bool waives) {
   }
   for (const EndedRun& now : present_) runs.emplace_back(now.run).is_read = read.contains(&now);
   listed_.runs = std::move(runs);
+  listed_.follows_its_like |= std::ranges::count(present_, kind_, &EndedRun::kind) > 0;
   listed_.job_ranks = comm::job_size();
 }
 
 void Upstream::start_over() {
-  listed_ = {.unsaved_noise = listed_.unsaved_noise, .arrays = std::vector<KeptValues>()};
+  listed_ = {.unsaved_noise = listed_.unsaved_noise,
+             .arrays = std::vector<KeptValues>(),
+             .swaps = listed_.swaps + (std::exchange(has_swap_, false) ? 1 : 0)};
   adopt(false);
 }
 

@@ -30,8 +30,10 @@ struct EndedRun {
   bool is_resumed = false;        ///< An earlier start had saved it.
   std::uint64_t old_pass_id = 0;  ///< See `UpstreamRecord`.
   std::vector<LateArray> arrays{};
+  std::uint64_t kind = 0;  ///< A digest of its items' names and its last step.
   static auto fields(auto& s) {
-    return std::tie(s.run, s.folder, s.format, s.saves, s.is_resumed, s.old_pass_id, s.arrays);
+    return std::tie(s.run, s.folder, s.format, s.saves, s.is_resumed, s.old_pass_id, s.arrays,
+                    s.kind);
   }
 };
 
@@ -56,12 +58,13 @@ class Upstream {
   void note_call() { thread_ = std::this_thread::get_id(); }
 
   /// After the restore of the run in this `store`: finds this start's earlier runs. Collective.
-  void begin(std::uint64_t store, UpstreamRecord stored);
+  /// See `EndedRun::kind`.
+  void begin(std::uint64_t store, std::uint64_t kind, UpstreamRecord stored);
   /// Adds those that have ended since, and returns whether there are any. Collective.
   bool find_late();
   [[nodiscard]] UpstreamChange compare() const { return compare(listed_.runs, present_); }
   /// The same without the runs that save nothing, and those that have solved their problem again.
-  [[nodiscard]] UpstreamChange find_edits(std::int64_t last_step) const;
+  [[nodiscard]] UpstreamChange find_edits(bool has_steps_left);
   [[nodiscard]] std::uint64_t old_pass_id() const { return listed_.old_pass_id; }
   [[nodiscard]] bool has_unsaved_run() const;
   /// Whether that `Handed::origin` is of a run that saves nothing.
@@ -102,6 +105,7 @@ class Upstream {
   const comm::Communicator* comm_;
   std::string folder_;
   std::uint64_t store_ = 0;
+  std::uint64_t kind_ = 0;
   UpstreamRecord listed_;
   std::vector<EndedRun> present_;
   std::vector<UpstreamRun> read_;  ///< In this start, as are the next two.
@@ -111,6 +115,7 @@ class Upstream {
   bool is_reopened_ = false;   ///< It has ended before in this process.
   bool is_on_worker_ = false;  ///< Its thread is not the first of its process.
   bool has_ended_ = false;
+  bool has_swap_ = false;  ///< `find_edits` has let one pass as a run that is left out.
 };
 
 }  // namespace sbx::run

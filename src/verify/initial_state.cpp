@@ -4,7 +4,11 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
+#include <functional>
+#include <numeric>
+#include <utility>
 
 #include "base/square.hpp"
 #include "verify/checks.hpp"
@@ -15,15 +19,22 @@ namespace {
 
 Marks blank_marks(const Tiling& tiling) { return {"sbx.identity.start", tiling.portion(), 1}; }
 
-// A tile's scale is how much it and its array vary, so a background hides nothing.
-Marks mark_state(const comm::Communicator& comm, State& state) {
+enum TileSum : std::uint8_t { kWeighted, kValues, kSquares, kNodes, kTileSums };
+using TileSums = std::array<double, kTileSums>;
+
+std::vector<TileSums> sum_tiles(const Tiling& tiling) {
+  return tiling.sum<kTileSums>([](std::size_t /*array*/) { return true; },
+                               [](double value, double weight) {
+                                 return TileSums{weight * value, value, value * value, 1.0};
+                               });
+}
+
+// A tile's scale is how much it and its array vary, so a uniform background hides nothing.
+Marks mark_state(const comm::Communicator& comm, State& state, std::span<const TileSums> tiles) {
   const Tiling tiling(comm, state);
-  const auto tiles = tiling.sum<4>([](std::size_t /*array*/) { return true; },
-                                   [](double value, double weight) {
-                                     return std::array{weight * value, value, value * value, 1.0};
-                                   });
   const auto variation = [](const auto& sums) {
-    return sums[3] > 0 ? std::max(sums[2] - base::square(sums[1]) / sums[3], 0.0) : 0;
+    if (sums[kNodes] == 0) return 0.0;
+    return std::max(sums[kSquares] - base::square(sums[kValues]) / sums[kNodes], 0.0);
   };
   std::vector<double> means(state.size());
   for (auto tile = tiling.portion().first; const auto& sums : tiles) {
@@ -36,42 +47,156 @@ Marks mark_state(const comm::Communicator& comm, State& state) {
   for (std::size_t i = 0; i < tiles.size(); ++i) {
     const auto array = tiling.array_of(tiling.portion().first + static_cast<std::int64_t>(i));
     const bool is_float = std::holds_alternative<Array<float>>(state[array].array);
-    const double round_off = kSigmas * (is_float ? 0x1p-23 : 0x1p-45) * std::sqrt(tiles[i][2]);
-    marks.put(i, 0, {tiles[i][0], round_off, std::sqrt(variation(tiles[i]) + means[array])});
+    const double round_off =
+        kSigmas * (is_float ? 0x1p-23 : 0x1p-45) * std::sqrt(tiles[i][kSquares]);
+    marks.put(i, 0,
+              {tiles[i][kWeighted], round_off, std::sqrt(variation(tiles[i]) + means[array])});
   }
   return marks;
 }
 
-// A background has no scale in the marks, but may have the round-off of `float`. That moves each
-// tile's sum by the sum of its weights, so the part of the change that does so is taken out.
-void allow_for_backgrounds(const comm::Communicator& comm, State& state, Marks& then, Marks& now) {
-  constexpr double kMostShare = 1e-6;
-  constexpr std::size_t kEach = 3;
-  const Tiling tiling(comm, state);
-  const auto tiles = tiling.sum<2>([](std::size_t /*array*/) { return true; },
-                                   [](double value, double weight) {
-                                     return std::array{weight, value};
-                                   });
-  const auto array_at = [&](std::size_t i) {
-    return tiling.array_of(tiling.portion().first + static_cast<std::int64_t>(i));
+/// Each node of a tile falls at random into one of so many parts. Round-off moves the sums of all
+/// parts, and a few changed nodes only some.
+constexpr std::size_t kParts = 8;
+
+/// The weighted sums of `term(value)`, for each part of this rank's tiles.
+std::vector<double> sum_parts(const Tiling& tiling, const auto& term) {
+  const auto terms = [=](double value, double weight) {
+    const auto own = scramble(std::bit_cast<std::uint64_t>(weight)) % kParts;
+    std::array<double, kParts> all{};
+    for (std::size_t part = 0; part < kParts; ++part)
+      all[part] = part == own ? weight * term(value) : 0;
+    return all;
   };
-  std::vector<double> fits(kEach * state.size());
-  for (std::size_t i = 0; i < tiles.size(); ++i) {
-    const auto [weights, values] = tiles[i];
-    double* fit = &fits[kEach * array_at(i)];
-    fit[0] += weights * (now.value(i) - then.value(i));
-    fit[1] += weights * weights;
-    fit[2] += values;
+  std::vector<double> sums;
+  for (const auto& tile : tiling.sum<kParts>([](std::size_t /*array*/) { return true; }, terms))
+    sums.insert(sums.end(), tile.begin(), tile.end());
+  return sums;
+}
+
+Field<double> parts_row(const Tiling& tiling, std::vector<double>& sums) {
+  constexpr auto kEach = static_cast<std::int64_t>(kParts);
+  const Portion& portion = tiling.portion();
+  sums.resize(kEach * portion.count);
+  return kept_row("sbx.identity.start_parts", sums, kEach * portion.first, kEach * portion.total);
+}
+
+/// Holds the state in the arrays to a store's initial one.
+class StartComparer {
+ public:
+  StartComparer(const Subject& subject, bool has_parts)
+      : comm_(subject.comm),
+        state_(subject.state),
+        tiling_(*comm_, *state_),
+        then_(blank_marks(tiling_)),
+        has_parts_(has_parts) {
+    then_.recall(*subject.checkpointer);
+    if (has_parts) subject.checkpointer->recall(parts_row(tiling_, changes_));
   }
-  comm.start_all_reduce(std::span(fits), MPI_SUM).wait();
-  for (std::size_t i = 0; i < tiles.size(); ++i) {
-    const double* fit = &fits[kEach * array_at(i)];
-    const double mean = fit[2] / static_cast<double>(volume(state[array_at(i)].grid));
-    // In a lone tile, any change would pass for the background's.
-    const bool can_tell = tiling.tiles_of(array_at(i)) > 1 && fit[1] > 0;
-    if (can_tell && std::abs(fit[0]) <= kMostShare * std::abs(mean) * fit[1])
-      now.value(i) -= fit[0] / fit[1] * tiles[i][0];
+
+  /// The first array that differs.
+  std::optional<std::size_t> departure(double harmless) {
+    tiles_ = sum_tiles(tiling_);
+    now_ = mark_state(*comm_, *state_, tiles_);
+    if (has_parts_) {
+      std::ranges::transform(sum_parts(tiling_, std::identity()), changes_, changes_.begin(),
+                             std::minus{});
+    } else {
+      for (std::size_t i = 0; i < tiles_.size(); ++i)
+        changes_.push_back(now_.value(i) - then_.value(i));
+    }
+    auto tile = has_parts_ ? first_odd_tile() : std::nullopt;
+    if (!tile && then_.departure(*comm_, now_, harmless)) {
+      allow_for_backgrounds();
+      tile = then_.departure(*comm_, now_, harmless);
+    }
+    return tile ? std::optional(tiling_.array_of(*tile)) : std::nullopt;
   }
+
+ private:
+  [[nodiscard]] std::size_t array_at(std::size_t tile) const {
+    return tiling_.array_of(tiling_.portion().first + static_cast<std::int64_t>(tile));
+  }
+
+  // A steep background has so much variation that a pulse on it is a harmless share. But no part
+  // may stand out from both the round-off of `float` and the change that most of its array has.
+  [[nodiscard]] std::optional<std::int64_t> first_odd_tile() const {
+    constexpr int kOctaves = 64;
+    constexpr double kOverTheMedian = 32;
+    std::vector<double> loudest(state_->size());
+    std::vector<double> squares_by_octave(kOctaves * state_->size());
+    for (std::size_t i = 0; i < changes_.size(); ++i) {
+      const std::size_t array = array_at(i / kParts);
+      const double squares = tiles_[i / kParts][kSquares] / kParts;
+      if (!std::isnormal(squares) || !std::isfinite(changes_[i])) continue;
+      loudest[array] = std::max(loudest[array], std::sqrt(squares));
+      const double octave = -std::log2(std::abs(changes_[i]) / std::sqrt(squares));
+      squares_by_octave[kOctaves * array + std::lround(std::clamp(octave, 0.0, kOctaves - 1.0))] +=
+          squares;
+    }
+    comm_->start_all_reduce(std::span(loudest), MPI_MAX).wait();
+    comm_->start_all_reduce(std::span(squares_by_octave), MPI_SUM).wait();
+    std::vector<double> most = state_->largest();
+    for (std::size_t array = 0; array < most.size(); ++array) {
+      const auto own = std::span(squares_by_octave).subspan(kOctaves * array, kOctaves);
+      std::partial_sum(own.begin(), own.end(), own.begin());
+      const auto median = std::ranges::lower_bound(own, own.back() / 2) - own.begin();
+      const double share = kSigmas * 0x1p-23 + kOverTheMedian * std::exp2(-median);
+      most[array] = std::max(2 * kFloatShare * most[array], share * loudest[array]);
+    }
+    std::int64_t first = tiling_.portion().total;
+    for (std::size_t i = 0; i < changes_.size(); ++i) {
+      if (std::abs(changes_[i]) > most[array_at(i / kParts)])
+        first = std::min(first, tiling_.portion().first + static_cast<std::int64_t>(i / kParts));
+    }
+    first = comm_->all_reduce(first, MPI_MIN);
+    return first < tiling_.portion().total ? std::optional(first) : std::nullopt;
+  }
+
+  // A background has no scale in the marks, but may have the round-off of `float`. That moves each
+  // sum by the sum of its weights, so the part of the change that does so is taken out.
+  void allow_for_backgrounds() {
+    constexpr double kMostShare = 1e-6;
+    constexpr std::size_t kEach = 3;
+    const auto of_parts = sum_parts(tiling_, [](double /*value*/) { return 1.0; });
+    std::vector<double> of_tiles(tiles_.size());
+    for (std::size_t i = 0; i < of_parts.size(); ++i) of_tiles[i / kParts] += of_parts[i];
+    const auto& weights = has_parts_ ? of_parts : of_tiles;
+    std::vector<double> fits(kEach * state_->size());
+    for (std::size_t i = 0; i < changes_.size(); ++i) {
+      double* fit = &fits[kEach * array_at(has_parts_ ? i / kParts : i)];
+      fit[0] += weights[i] * changes_[i];
+      fit[1] += weights[i] * weights[i];
+    }
+    for (std::size_t i = 0; i < tiles_.size(); ++i)
+      fits[kEach * array_at(i) + 2] += tiles_[i][kValues];
+    comm_->start_all_reduce(std::span(fits), MPI_SUM).wait();
+    for (std::size_t i = 0; i < tiles_.size(); ++i) {
+      const double* fit = &fits[kEach * array_at(i)];
+      const double mean = fit[2] / static_cast<double>(volume((*state_)[array_at(i)].grid));
+      // In a lone sum, any change would pass for the background's.
+      const bool can_tell = (has_parts_ || tiling_.tiles_of(array_at(i)) > 1) && fit[1] > 0;
+      if (can_tell && std::abs(fit[0]) <= kMostShare * std::abs(mean) * fit[1])
+        now_.value(i) -= fit[0] / fit[1] * of_tiles[i];
+    }
+  }
+
+  const comm::Communicator* comm_;
+  State* state_;
+  Tiling tiling_;
+  Marks then_;
+  Marks now_;
+  bool has_parts_;
+  std::vector<TileSums> tiles_;
+  std::vector<double> changes_;  ///< Of each part's sum, or of each tile's if the store has none.
+};
+
+/// Calls `work` with the `initial` state in the arrays.
+void in_place_of_the_state(const Subject& subject, const StateCopy& initial, const auto& work) {
+  const StateCopy real(*subject.state, *subject.checkpointer);
+  initial.put_back();
+  work();
+  real.put_back();
 }
 
 }  // namespace
@@ -87,39 +212,37 @@ void Checks::note_initial_state() {
   start_digest_ = subject_.comm->all_reduce(own, MPI_SUM);
 }
 
-Marks Checks::mark_initial_state(bool is_in_arrays, Marks* stored) {
-  State& state = *subject_.state;
-  // The tiles' owners are peers that a rank has no other reason to connect to.
-  if (start_digest_ == 0) return blank_marks({*subject_.comm, state});
-  if (is_in_arrays) return mark_state(*subject_.comm, state);
-  const StateCopy real(state, *subject_.checkpointer);
-  initial_.value().put_back();
-  Marks marks = mark_state(*subject_.comm, state);
-  if (stored != nullptr && stored->departure(*subject_.comm, marks, harmless_once(tolerance_)))
-    allow_for_backgrounds(*subject_.comm, state, *stored, marks);
-  real.put_back();
-  return marks;
-}
-
 std::string Checks::compare_initial_tiles(const Identity& stored) {
-  if (stored.start_digest.value_or(start_digest_) == start_digest_ || !stored.initial ||
-      !alike(*stored.initial, record_.identity.initial.value(), kFloatShare))
+  if (stored.start_digest.value_or(start_digest_) == start_digest_ || start_digest_ == 0 ||
+      !stored.initial || !alike(*stored.initial, record_.identity.initial.value(), kFloatShare))
     return "";
-  const Tiling tiling(*subject_.comm, *subject_.state);
-  Marks then = blank_marks(tiling);
-  then.recall(*subject_.checkpointer);
-  const auto tile =
-      then.departure(*subject_.comm, mark_initial_state(false, &then), harmless_once(tolerance_));
-  return tile ? fmt::format("its run began from another state (in {})",
-                            (*subject_.state)[tiling.array_of(*tile)].item)
-              : "";
+  StartComparer comparer(subject_, stored.has_start_parts);
+  std::optional<std::size_t> array;
+  in_place_of_the_state(subject_, initial_.value(),
+                        [&] { array = comparer.departure(harmless_once(tolerance_)); });
+  return array ? fmt::format("its run began from another state (in {})",
+                             (*subject_.state)[*array].item)
+               : "";
 }
 
 void Checks::keep_initial_tiles(std::int64_t steps_done) {
   Identity& identity = record_.identity;
   if (!identity.initial || !initial_) return;
-  if (!identity.start_digest) mark_initial_state(steps_done == 0).keep(*subject_.checkpointer);
-  identity.start_digest = start_digest_;
+  if (std::exchange(identity.start_digest, start_digest_)) return;
+  const Tiling tiling(*subject_.comm, *subject_.state);
+  Marks marks = blank_marks(tiling);
+  std::vector<double> parts;
+  const auto measure = [&] {
+    marks = mark_state(*subject_.comm, *subject_.state, sum_tiles(tiling));
+    parts = sum_parts(tiling, std::identity());
+  };
+  // The tiles' owners are peers that a rank with a state at rest has no other reason to connect to.
+  identity.has_start_parts = start_digest_ != 0;
+  if (identity.has_start_parts) {
+    steps_done == 0 ? measure() : in_place_of_the_state(subject_, *initial_, measure);
+    subject_.checkpointer->keep(parts_row(tiling, parts));
+  }
+  marks.keep(*subject_.checkpointer);
 }
 
 }  // namespace sbx::run

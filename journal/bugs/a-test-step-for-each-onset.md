@@ -1,6 +1,6 @@
 # Sources that began in turn took a test step each
 
-Scripts: `staggered_sources_take_a_test_step_each`, found by a model tester. Another showed what the first fix lost with `faint_source_late_in_a_list_moves_unseen` and `later_source_in_a_group_is_refused`, which still holds for longer lists.
+Scripts: `staggered_sources_take_a_test_step_each`, found by a model tester. Another showed what the first fix lost with `faint_source_late_in_a_list_moves_unseen` and `later_source_in_a_group_is_refused`.
 
 **How it showed.** 5,000 sources took over 5,000 test steps in every job, and jobs with a short limit never reached step 1.
 
@@ -12,4 +12,4 @@ Scripts: `staggered_sources_take_a_test_step_each`, found by a model tester. Ano
 
 **What the groups lost.** A model tester showed with `faint_source_among_many_onsets_moves_unseen` that, among 200 onsets, a source which the step scales by 1e-7 could move unseen. 0.7 had refused that. The group's sum hid it, and the first groups had used up the 64 steps for single sources. Now [an onset with such a source stays out of its group](../changes-at-any-size.md#sources), and the first 64 sources that share an onset are fired alone again. `test_a_very_faint_source_among_many_onsets_shows` holds both.
 
-**Still open.** Only 64 onsets stay apart, and sources that share all their nodes use those places too. A very faint source after them can move unseen, as `faint_source_after_overlapping_ones_moves_unseen` shows. `later_source_among_many_onsets_is_refused` shows the refusal in a longer list. Both pass on 0.7.
+**Since then,** [the groups have gone](faint-source-in-a-group.md).

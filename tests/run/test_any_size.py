@@ -45,6 +45,32 @@ def test_a_pulse_on_a_background_shows_with_no_test_steps(tmp_path: Path) -> Non
     assert not start(solve, "out", 5, first * (1 + 1e-7))""", tmp_path)
 
 
+@pytest.mark.parametrize("shape", ["48, 40, 40", "12, 12, 12"])
+def test_so_does_one_on_a_gradient_but_no_round_off(shape: str, tmp_path: Path) -> None:
+    check(GRID.replace("SHAPE", shape) + """
+    def solve(run, rows, where, last, first):
+        p = first[rows].copy()
+        run.protect_field("p", p, *where)
+        run.no_inputs()
+        run.no_test_steps()
+        run.solve(lambda n: np.add(p, 1, out=p), last_step=last)
+    x, y, z = np.indices(grid)
+    layers, pulse = 1e5 * (x + 2 * z + 9 * (y > 4)) / grid[0], 30.0 * (x * y * z == 1)
+    first = layers + pulse
+    assert not start(solve, "out", 2, first)
+    for last, ranks in (3, 2), (4, 1):
+        for moved in layers + np.roll(pulse, 1, 2), layers + np.roll(pulse, 7, 0), layers:
+            assert "another state" in start(solve, "out", last, moved, ranks=ranks)
+    noise = np.random.default_rng(2).standard_normal(grid)
+    for same in (first * (1 + 3e-6), first * (1 + 3e-6 * noise), layers + pulse * (1 + 1e-3),
+                 np.where(x < 2, rounded(first.astype("f4")), first)):
+        assert not start(solve, "out", 4, same)
+    uniform = np.full(grid, 1e5)
+    assert not start(solve, "uniform", 2, uniform)
+    assert not start(solve, "uniform", 3, uniform * (1 + 1e-7), ranks=1)
+    assert "another state" in start(solve, "uniform", 4, uniform + pulse / 1000)""", tmp_path)
+
+
 @pytest.mark.parametrize("layout", ["model[rows]", "model", "model[rows].view('V4')",
                                     "np.pad(model[rows], 1)"])
 def test_a_cell_of_a_large_input_shows(layout: str, tmp_path: Path) -> None:
@@ -69,6 +95,31 @@ def test_a_cell_of_a_large_input_shows(layout: str, tmp_path: Path) -> None:
     del os.environ["SBX_ACCEPT_CHANGED_INPUTS"]
     assert not start(solve, "out", 3, edited, ranks=1, **named)""".replace("LAYOUT", layout),
           tmp_path)
+
+
+def test_bytes_of_no_type_count_as_floats_unless_they_are_doubles(tmp_path: Path) -> None:
+    check(GRID.replace("SHAPE", "2, 2, 2") + """
+    def solve(run, rows, where, last, values):
+        w = np.zeros(where[1][1])
+        run.protect_field("w", w, *where)
+        run.input("model", values.view(f"V{values.itemsize}"))
+        run.no_test_steps()
+        run.solve(lambda n: None, last_step=last)
+    named = dict(checkpoint_fingerprint="shot")
+    for count, factor in (2, 1.001), (200, 1.01), (600_000, 1.001), (600_000, 2):
+        floats = np.linspace(1500, 4000, count, dtype="f4")
+        doubles, folder = floats / np.full(count, 7.1), f"{count} {factor}"
+        assert not start(solve, folder, 1, floats, **named)
+        for place in 0, 1, count - 2:
+            edited = floats.copy()
+            edited[place] *= factor
+            assert "has other values" in start(solve, folder, 2, edited, **named), (folder, place)
+        assert not start(solve, folder, 2, rounded(floats), **named)
+        if count == 2:
+            continue
+        assert not start(solve, "d" + folder, 1, doubles, **named)
+        doubles[:50] *= 1 + 1e-12
+        assert not start(solve, "d" + folder, 2, doubles, **named)""", tmp_path)
 
 
 def test_so_does_one_beside_fill_values_and_on_other_boxes(tmp_path: Path) -> None:
@@ -145,20 +196,22 @@ def test_sources_that_begin_in_turn_take_few_test_steps(tmp_path: Path) -> None:
     assert len(calls) < 100 + 250, len(calls)
     assert "has moved" in resume(110, changed(nodes, 70, 1))
     assert not resume(110, changed(nodes, 500, 1), changed(onsets, 120, 130))
-    # This one is fired in one group with some that have begun.
-    assert "SBX_ACCEPT_CHANGED_INPUTS" in resume(111, changed(nodes, 115, 1))
-    os.environ["SBX_ACCEPT_CHANGED_INPUTS"] = "1"
-    assert "has moved" in resume(111, changed(nodes, 70, 1))
-    assert not resume(111, changed(nodes, 115, 1))""", tmp_path)
+    assert "at step 109 " in resume(111, changed(nodes, 109, 1))
+    assert not resume(111, changed(nodes, 110, 1))
+    assert "at step 110 " in resume(112, nodes)""", tmp_path)
 
 
-@pytest.mark.parametrize("onset", ["alone", "shared"])
+@pytest.mark.parametrize("onset", ["alone", "shared", "overlapping", "crowded"])
 def test_a_very_faint_source_among_many_onsets_shows(onset: str, tmp_path: Path) -> None:
-    check(SOURCES.replace("64, 64, 64", "4, 64, 64").replace("steps=4000", "steps=320") + """
+    program = SOURCES.replace("w.flat[", "np.add.at(w.reshape(-1), ").replace(
+        "] += gains[mine] * amplitudes[mine]", ", gains[mine] * amplitudes[mine])")
+    check(program.replace("64, 64, 64", "4, 64, 64").replace("steps=4000", "steps=320") + """
     nodes, onsets, ones = nodes[::50][:300], np.arange(300), ones[:300]
     gains = changed(changed(ones, 150, 1e-7), 290, 1e-20)
     if "shared" in words:
         onsets[[150, 290]] -= 1
+    if "overlapping" in words or "crowded" in words:
+        nodes = nodes[onsets // 3] if "overlapping" in words else 0 * nodes
     assert not start(solve, "out", 310, nodes, ones, gains, onsets)
     for source, ranks in (150, 2), (290, 2), (290, 1):
         moved = changed(nodes, source, 16001)
@@ -167,6 +220,26 @@ def test_a_very_faint_source_among_many_onsets_shows(onset: str, tmp_path: Path)
     for last, ranks in (311, 2), (312, 1):
         assert not start(solve, "out", last, nodes, rounded(ones), rounded(gains), onsets,
                          ranks=ranks)""", tmp_path, onset)
+
+
+def test_a_faint_impulse_shows_in_any_step_among_many_sources(tmp_path: Path) -> None:
+    check(GRID.replace("SHAPE", "32, 48, 48").replace("steps=4000", "steps=70") + """
+    noise = np.random.default_rng(3).uniform(-1, 1, (28, 48, 48)).astype("f4")
+    def solve(run, rows, where, last, place, when, noise=noise, gain=1):
+        w, source = np.zeros(where[1][1]), np.zeros(grid)
+        def step(n):
+            source[...] = 0
+            source[:28] = noise * (gain * np.cos(0.7 * n)) * (n < 50)
+            source[place] += 2e-4 * (n == when)
+            w[...] = np.roll(w, 1, 2) + source[rows]
+        run.protect_field("w", w, *where)
+        run.solve(step=step, energy=lambda: float(np.sum(w * w)), last_step=last)
+    for when, place, other in (33, (3, 4, 5), (3, 4, 16)), (57, (30, 4, 5), (31, 40, 9)):
+        folder = f"out{when}"
+        assert not start(solve, folder, 60, place, when)
+        assert f"at step {when} " in start(solve, folder, 60, other, when)
+        assert f"at step {when} " in start(solve, folder, 60, place, 65, ranks=1)
+        assert not start(solve, folder, 60, place, when, rounded(noise), 1 + 2e-6)""", tmp_path)
 
 
 # Strings with a site of 64 nodes, which takes that `term` in each step.

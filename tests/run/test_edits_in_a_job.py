@@ -45,7 +45,7 @@ STAGES = """
 
 @pytest.mark.parametrize("shots, kind, said", [
     ("A, ('b', 3, 2.0)", "tested", None), ("A, B, ('c', 2, 3.0)", "tested", None),
-    ("A, ('c', 2, 3.0)", "tested", None), ("A, ('c', 2, 3.0)", "untested", None),
+    ("A, ('c', 2, 3.0)", "tested", "160.0 True"), ("A, ('c', 2, 3.0)", "untested", "160.0 True"),
     ("A,", "tested", "40.0 True"), ("()", "tested", "0.0 True"),
     ("A, ('scratch', 2, 2.0)", "tested", "120.0 False"),
     ("A, ('scratch', 2, 2 + 1e-15)", "untested", "120.0 False")],
@@ -60,12 +60,28 @@ def test_a_restart_never_mixes_two_lists_of_earlier_runs(shots: str, kind: str, 
     assert result.stdout.strip() == (said or "") and (said or "SBX_UPSTREAM" in result.stderr)
 
 
-def test_a_survey_that_skips_its_finished_shots_keeps_the_next_ones_steps(tmp_path: Path) -> None:
+def test_a_job_whose_restarts_all_start_over_is_refused(tmp_path: Path) -> None:
+    program = STAGES.partition('    if "SHOTS"')[0] + """
+    with sbx.exit_on_error():
+        start(int(words[1]), [(f"scratch{words[1]}", 2, float(words[1]))], 12)"""
+    for number in range(1, 6):
+        mpirun([PYTHON, "-c", PRELUDE + program, str(tmp_path), "tested", str(number)], [2],
+               64 if number == 5 else 0)
+
+
+@pytest.mark.parametrize("is_survey", [True, False])
+def test_only_a_survey_that_skips_its_shots_keeps_the_steps(is_survey: bool,
+                                                            tmp_path: Path) -> None:
+    """A survey's runs have the same items and steps."""
     program = STAGES.replace('("a", 2, 1.0), ("b", 2, 2.0)', '("a", 20, 1.0), ("b", 20, 2.0)')
+    if is_survey:
+        program = program.replace('run.protect_field("u", u, *where)', (
+            'run.protect_field("v", u, *where); run.protect_image("image", image, *where)'))
     command = [PYTHON, "-c", PRELUDE + program, str(tmp_path), "tested"]
     mpirun(command, [2])
     with declared(SHOTS="()"):
-        assert mpirun(command, [2]).stdout.split()[1] == "False"
+        said = mpirun(command, [2]).stdout.split()
+    assert said[1] == "False" if is_survey else said == ["0.0", "True"]
 
 
 def test_shots_whose_checkpoints_are_off_count_by_their_steps(tmp_path: Path) -> None:
@@ -85,6 +101,10 @@ SOLVER = """
     else:
         import loader
     import weights
+    if "EARLY" in os.environ:
+        comm.Barrier()
+        comm.rank or Path("weights.py").write_text("weights = 2")
+        comm.Barrier()
     with contextlib.suppress(ImportError):
         import settings
     def output(n):
@@ -98,11 +118,12 @@ SOLVER = """
         solve_until(run, 12 if is_first else -1, 5, **count(u), after_step=output)"""
 
 
-def start_solver(folder: Path, number: int, code: int = 0) -> None:
+def start_solver(folder: Path, number: int, code: int = 0, weights: str = "weights = 1") -> None:
     if number == 1:
         (folder / "solver.py").write_text(PRELUDE + SOLVER)
-        for name in "mesher", "loader", "weights", "late":
+        for name in "loader", "late":
             (folder / f"{name}.py").write_text(f"{name} = 1")
+        (folder / "weights.py").write_text(weights)
         (folder / "mesher.py").write_text("def formula(x): return x" + 1200 * " + x")
     with declared(SBX_JOB="job", SBX_JOB_START=str(number), PYTHONDONTWRITEBYTECODE="1"):
         mpirun([PYTHON, folder / "solver.py", folder], [2], code)
@@ -124,3 +145,22 @@ def test_a_module_is_read_as_a_callback_imports_it(tmp_path: Path) -> None:
     with declared(EDITS="1"):
         start_solver(tmp_path, 1)
     start_solver(tmp_path, 2, 64)
+
+
+def test_so_is_one_that_the_set_up_imports(tmp_path: Path) -> None:
+    with declared(EARLY="1"):
+        start_solver(tmp_path, 1)
+    start_solver(tmp_path, 2, 64)
+
+
+def test_the_names_of_local_variables_do_not_count(tmp_path: Path) -> None:
+    def write(text: str, *names: str) -> None:
+        (tmp_path / "weights.py").write_text("def f(u):\n    " + text.format(*names))
+    text = "{0} = u * u; {1} = {0} + u; return [{1} - {0} * i for i in u]"
+    start_solver(tmp_path, 1, weights="def f(u):\n    " + text.format("t1", "t2"))
+    for number, edit in enumerate([text.replace("{1} - {0}", "{0} - {1}"),
+                                   text.replace("{0} = u * u", "t3 = u * u")], 2):
+        write(edit, "t1", "t2")
+        start_solver(tmp_path, number, 64)
+    write(text, "t8", "t7")
+    start_solver(tmp_path, 4)

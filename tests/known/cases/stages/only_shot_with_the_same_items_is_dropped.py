@@ -1,6 +1,6 @@
 """A later run must not mix two lists of earlier runs, also in a launcher's restart.
 
-A last run sums a field that an earlier run of equal length has corrected.
+A last run sums a field that an earlier run with the same items and steps has corrected.
 While it runs, the user drops that earlier run from the settings, for the next job.
 Then a rank is killed. The job must be refused, or give the image of the old settings or of the new. The control does not kill.
 """
@@ -12,6 +12,7 @@ with sbx.exit_on_error():
     for name in given["shots"]:
         with open_run(name, 40) as run:
             string = String(run)
+            run.protect_image("image", np.zeros(X.shape), GRID, BOX)
             run.solve(**string.calls)
         fields += string.u
     with open_run("stack", 40) as run:

@@ -11,8 +11,8 @@ with sbx.exit_on_error():
     fields = np.ones(X.shape)
     for name in given["shots"]:
         with open_run(name, 40) as run:
-            string = String(run)
-            run.protect_image("image", np.zeros(X.shape), GRID, BOX)
+            string, image = String(run), np.zeros(X.shape)
+            run.protect_image("image", image, GRID, BOX)
             run.solve(**string.calls)
         fields += string.u
     with open_run("stack", 40) as run:

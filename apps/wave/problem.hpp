@@ -121,23 +121,26 @@ struct Problem {
   /// fire together share their exponential.
   [[nodiscard]] std::vector<double> wavelets(std::int64_t n) const { return wavelets(sources, n); }
   [[nodiscard]] std::vector<double> wavelets(std::span<const Source> some, std::int64_t n) const {
-    std::vector<double> values;
-    values.reserve(some.size());
-    if (!wavelet.samples.empty()) {
-      double value = 0;
-      for (double last_delay_s = NAN; const auto& source : some) {
-        if (std::exchange(last_delay_s, source.delay_s) != source.delay_s)
-          value = wavelet.at(n * dt_s - source.delay_s, dt_s);
-        values.push_back(source.amplitude * value);
+    std::vector<double> values(some.size());
+    for (std::size_t i = 0; i < some.size();) {
+      const Source& first = some[i];
+      const double time_s = n * dt_s - first.delay_s;
+      double shape = 0;
+      double decay = 1;
+      if (!wavelet.samples.empty()) {
+        shape = wavelet.at(time_s, dt_s);
+      } else if (const double q = std::pow(std::numbers::pi * first.peak_hz * time_s, 2);
+                 !(q > kSilentExponent)) {
+        shape = 1 - 2 * q;
+        decay = std::exp(-q);
+      } else {
+        ++i;
+        continue;
       }
-      return values;
-    }
-    double last_q = 0;
-    double decay = 1;
-    for (const auto& [point, peak_hz, delay_s, amplitude] : some) {
-      const double q = std::pow(std::numbers::pi * peak_hz * (n * dt_s - delay_s), 2);
-      if (q <= kSilentExponent && std::exchange(last_q, q) != q) decay = std::exp(-q);
-      values.push_back(q > kSilentExponent ? 0 : amplitude * (1 - 2 * q) * decay);
+      do {
+        values[i] = some[i].amplitude * shape * decay;
+      } while (++i < some.size() && some[i].delay_s == first.delay_s &&
+               some[i].peak_hz == first.peak_hz);
     }
     return values;
   }

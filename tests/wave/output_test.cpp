@@ -155,6 +155,30 @@ TEST(NearField, GivesSignsOfLifeAsItAddsToALongGather) {
   EXPECT_NE(table.samples[79], 0);
 }
 
+TEST(NearField, PreparesNothingForStepsAfterItsLastTerm) {
+  Problem problem{.grid = {16, 16, 16},
+                  .spacing_m = {20, 20, 20},
+                  .dt_s = 0.0002,
+                  .sources = {{{.node = {4, 4, 4}}, 8, 0.16, 1}},
+                  .receivers = {{.node = {6, 4, 4}}},
+                  .between_nodes = true};
+  problem.wavelet = {.interval_s = 0.002, .samples = std::vector(50, 1.0)};
+  int signs = 0;
+  NearField near_field(problem, std::array{4000.0}, std::array{300.0}, [&] { ++signs; });
+  std::int64_t end = 0;
+  while (!near_field.has_ended(end)) ++end;
+  sbx::TraceTable table{2 * end, 1, std::vector<double>(2 * end)};
+  near_field.add_to(table, {.first_step = end});
+  EXPECT_EQ(signs, 0);
+  near_field.add_to(table, {});
+  const auto silent_from = [&](auto step) {
+    return std::all_of(table.samples.begin() + static_cast<std::int64_t>(step), table.samples.end(),
+                       [](double term) { return term == 0; });
+  };
+  EXPECT_FALSE(silent_from(problem.last_firing_step()));
+  EXPECT_TRUE(silent_from(end));
+}
+
 TEST(SegySampling, LeavesStepsThatFitAlone) {
   // The second begins with a sample at time 0.
   for (const auto& [interval_us, steps] : {std::pair{3000, 32767}, {2700, 32766}}) {

@@ -40,6 +40,7 @@ sbx::Bytes History::checkpointed() {
                     {"snapshot_every_steps", settings_.snapshot_every_steps},
                     {"as_series", settings_.snapshot_bound.has_value()},
                     {"stretches", stretches_},
+                    {"near_field_steps", near_field_steps},
                     {"snapshot_steps", snapshot_steps}});
   };
   const auto load = [this](std::span<const std::byte> bytes) {
@@ -51,6 +52,7 @@ sbx::Bytes History::checkpointed() {
     saved.at("wall_s").get_to(earlier_wall_s_);
     saved.at("step_s").get_to(step_s_);
     saved.at("snapshot_steps").get_to(snapshot_steps);
+    near_field_steps = saved.value("near_field_steps", std::int64_t{0});
     const auto every = settings_.snapshot_every_steps;
     had_other_snapshots =
         saved.value("snapshot_every_steps", snapshot_steps.size() > 1 ? every : 0) != every ||

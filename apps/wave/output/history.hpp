@@ -38,6 +38,7 @@ class History {
   void summarise(nlohmann::json& summary) const;
 
   std::vector<std::int64_t> snapshot_steps;
+  std::int64_t near_field_steps = 0;  ///< Those whose near field the store has.
   bool had_other_snapshots = false;  ///< The start that saved it had another interval, or a series.
 
  private:

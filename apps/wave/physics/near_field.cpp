@@ -52,6 +52,10 @@ std::int64_t stride_of(const Problem& problem, double source_speed, double recei
   return std::llround(std::ceil(std::min(steps, kMostSteps)));
 }
 
+double slowest(std::span<const double> speeds) {
+  return speeds.empty() ? HUGE_VAL : std::ranges::min(speeds);
+}
+
 /// A wavelet from a file is dear to interpolate, and each step's value is wanted many times.
 class WaveletTable {
  public:
@@ -82,7 +86,9 @@ NearField::NearField(const Problem& problem, std::span<const double> source_spee
       source_speeds_(source_speeds.begin(), source_speeds.end()),
       receiver_speeds_(receiver_speeds.begin(), receiver_speeds.end()),
       still_working_(std::move(still_working)),
-      series_(problem) {}
+      series_(problem),
+      end_step_(problem.last_firing_step() +
+                kTerms * stride_of(problem, slowest(source_speeds), slowest(receiver_speeds))) {}
 
 bool NearField::prepare_for(double seconds) {
   const Problem& problem = problem_;
@@ -105,6 +111,7 @@ bool NearField::prepare_for(double seconds) {
 }
 
 void NearField::add_to(sbx::TraceTable& table, const sbx::TraceWindow& window) {
+  if (has_ended(window.first_step)) return;
   prepare_for(HUGE_VAL);
   // A row has the field after its step.
   const auto first_step = window.first_step + 1;

@@ -23,6 +23,8 @@ class NearField {
 
   /// Weighs pairs of a source and a receiver for about so long, and returns whether all are done.
   bool prepare_for(double seconds);
+  /// Whether the rows after so many steps get nothing, and so need no preparing.
+  [[nodiscard]] bool has_ended(std::int64_t steps_done) const { return steps_done >= end_step_; }
   /// `table` has the samples of `window`.
   void add_to(sbx::TraceTable& table, const sbx::TraceWindow& window);
 
@@ -35,6 +37,7 @@ class NearField {
   std::vector<double> receiver_speeds_;
   std::function<void()> still_working_;
   NearFieldSeries series_;
+  double end_step_;
   std::size_t sources_done_ = 0;
   /// By a wavelet's `peak_hz` and `delay_s`, by stride and by receiver: the weights of its even
   /// differences. Those span a stride of steps, which bounds their gain.

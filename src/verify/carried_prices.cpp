@@ -26,19 +26,26 @@ bool Checks::has_moved() const {
 
 bool Checks::stored_prices_hold(Recorder* recorder) {
   auto& findings = record_.findings;
-  bool hold = findings && findings->why_exact.empty() &&
-              (recorder == nullptr || !recorder->wants_noise()) &&
+  if (!findings) return false;
+  Findings now = *findings;
+  // Prices serve a shorter run, and none depends on how long the sources pause. With these renewed,
+  // a restart need not analyse the steps again.
+  if (steps_) {
+    now.last_step = subject_.last_step;
+    now.quiet_steps = steps_->quiet_steps;
+    if (now.losses.wall_rate > 0) now.losses.quiet_steps = now.quiet_steps;
+  }
+  bool hold = findings->why_exact.empty() && (recorder == nullptr || !recorder->wants_noise()) &&
               subject_.last_step <= findings->last_step &&
               fit_the_norms(subject_, findings->rounding_costs) &&
               (!steps_ || (steps_->why_exact.empty() &&
-                           Findings::of_all_steps(*steps_) == Findings::of_all_steps(*findings)));
+                           Findings::of_all_steps(*steps_) == Findings::of_all_steps(now)));
   if (!hold) return false;
   const bool is_moved = has_moved();
   const bool is_same_solver = own_restart_ && recognised_;
   if (is_moved && !is_same_solver && record_.priced_groups != lossy_groups()) return false;
   // The same command sends the same bits, and does the same with what it receives.
   if (!is_moved && is_same_solver && has_equal_energy_) return true;
-  Findings now = *findings;
   with_trial([&](Trial& trial) {
     NoiseChecks noise(trial, record_.identity, now);
     hold = is_moved ? noise.carry_over(recorder) : noise.prices_hold();

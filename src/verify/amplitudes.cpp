@@ -69,12 +69,13 @@ Projection AmplitudeMarks::of(std::span<const double> amplitudes) const {
 }
 
 Amplitudes::Amplitudes(Trial& trial,
-                       const std::function<void(std::int64_t, std::span<const double>)>& also)
-    : trial_(&trial), projections_(trial.subject().last_step) {
+                       const std::function<void(std::int64_t, std::span<const double>)>& also,
+                       std::span<const std::int64_t> only)
+    : trial_(&trial), only_(only), projections_(trial.subject().last_step) {
   const comm::Communicator& comm = *trial.subject().comm;
   std::string complaint;
   std::vector<double> weights;
-  trial.list_sources([&](std::int64_t n, std::span<const double> amplitudes) {
+  const auto note = [&](std::int64_t n, std::span<const double> amplitudes) {
     if (!complaint.empty()) return;
     if (n == 0) highs_ = lows_ = std::vector<double>(amplitudes.size());
     if (n == 0) weights = weights_of_sources(amplitudes.size());
@@ -93,7 +94,8 @@ Amplitudes::Amplitudes(Trial& trial,
     if (also) also(n, amplitudes);
     if (!std::isfinite(projections_[n].sum))
       complaint = fmt::format("sources gave an amplitude that is not finite for step {}", n);
-  });
+  };
+  trial.list_sources(note, only);
   const auto count = std::ssize(highs_);
   std::vector<double> sums(projections_.size());
   std::ranges::transform(projections_, sums.begin(), &Projection::sum);
@@ -302,7 +304,7 @@ StepProjections Amplitudes::mark(const LocalSteps& steps, std::span<const std::u
       if (std::abs(amplitude) > tail * units[i]) onsets[i] = std::min(onsets[i], n);
     });
   };
-  if (!empty()) trial_->list_sources(note);
+  if (!empty()) trial_->list_sources(note, only_);
   trial_->subject().comm->broadcast(onsets, 0);
   auto tests = weights_of_sources(own.size());
   for (std::size_t i = 0; i < tests.size(); ++i) tests[i] *= std::max(units[i], kLeastUnit);

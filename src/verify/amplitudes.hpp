@@ -43,8 +43,10 @@ class Amplitudes {
  public:
   /// Asks for those of every step. Throws `Exit::bad_input` unless they are finite, as many in each
   /// step, and the same on every rank. `also` sees each step's.
+  /// With `only` some steps, which begin with 0 and must outlive it, all others count as silent.
   explicit Amplitudes(Trial& trial,
-                      const std::function<void(std::int64_t, std::span<const double>)>& also = {});
+                      const std::function<void(std::int64_t, std::span<const double>)>& also = {},
+                      std::span<const std::int64_t> only = {});
 
   [[nodiscard]] bool empty() const { return highs_.empty(); }
   /// For each step, of its amplitudes.
@@ -90,6 +92,7 @@ class Amplitudes {
   [[nodiscard]] bool is_energy_within(double amplitude, double most) const;
 
   Trial* trial_;
+  std::span<const std::int64_t> only_;
   std::vector<double> highs_;  ///< Each source's highest, and 0 at least.
   std::vector<double> lows_;
   std::vector<Projection> projections_;

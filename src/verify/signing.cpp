@@ -50,21 +50,28 @@ bool Checks::has_stored_signature(std::int64_t steps_done) {
       stored.settings != signed_settings()) {
     return false;
   }
-  // A solver may keep what its first calls receive, such as its transposed model or a source's
-  // pattern. So real ones come first: with the sources, from the solver signature's probe, and of
-  // the energy.
+  // A trial cannot read the store.
+  SolverSignature marks(subject_, *recipe, identity.sizes);
+  auto watch = plan_source_watch(steps_done);
   // On many machines, whole blocks wait for peers that no other step talks to, even if they are 0.
   const auto cheaply = [&, may = identity.keeps_no_exchange && known_route_bits().layout != 0](
                            const std::function<void()>& work) {
     if (!may || !subject_.exchanger->by_lossy_routes(work)) work();
   };
-  cheaply([&] { take_spot_check(record_.findings.value_or(Findings{})); });
-  if (!compare_solver_signature(steps_done).empty() || !solver_signature_) return false;
   bool is_same = false;
   with_trial_aside([&](Trial& trial) {
+    // A solver may keep what its first calls receive, such as its transposed model or a source's
+    // pattern. So real ones come first: with the sources, from the solver signature's probe, and of
+    // the energy.
+    cheaply([&] { spot_check_.emplace(trial, identity, record_.findings.value_or(Findings{})); });
+    if (!adopt_solver_signature(trial, std::move(marks), steps_done).empty() || !solver_signature_)
+      return;
     trial.from_rest([&] { cheaply([&] { trial.energy(); }); });
     is_same = LocalSigner(trial, identity, stored.exchanges).problem() == stored.problem &&
               trial.changed_bytes().empty();
+    if (!is_same) return;
+    compare_energy(trial);
+    if (watch && watch->has_stored_sample(trial)) source_watch_ = std::move(watch);
   });
   return is_same;
 }
@@ -86,21 +93,19 @@ bool Checks::has_stored_linearity(const Signature& signature, std::int64_t steps
   return true;
 }
 
-bool Checks::has_stored_energy() {
+void Checks::compare_energy(Trial& trial) {
   constexpr double kShare = 0.01;
   constexpr double kOrderOfSums = 1e-9;
-  const auto& readings = record_.identity.readings;
-  if (!readings) return false;
-  double energy = 0;
-  with_trial_aside([&](Trial& trial) {
-    trial.load_rest();
-    trial.add_probe(record_.identity.sizes, 1);
-    energy = trial.rough_energy();
-    const LocalSignature& stored = record_.identity.local;
-    const double local = LocalSigner(trial, record_.identity, stored.exchanges).energy();
-    has_equal_energy_ = std::abs(local - stored.energy) < kOrderOfSums * std::abs(stored.energy);
-  });
-  return std::abs(energy - readings->energy) <= kShare * std::abs(readings->energy);
+  const Identity& identity = record_.identity;
+  const auto& readings = identity.readings;
+  if (!readings) return;
+  trial.load_rest();
+  trial.add_probe(identity.sizes, 1);
+  has_stored_energy_ =
+      std::abs(trial.rough_energy() - readings->energy) <= kShare * std::abs(readings->energy);
+  const LocalSignature& stored = identity.local;
+  const double local = LocalSigner(trial, identity, stored.exchanges).energy();
+  has_equal_energy_ = std::abs(local - stored.energy) < kOrderOfSums * std::abs(stored.energy);
 }
 
 void Checks::sign() {

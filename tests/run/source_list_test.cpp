@@ -20,13 +20,14 @@ constexpr std::int64_t kSteps = 2400;
 /// Its sources fire early and late, and sum over the ranks, which must so call them together.
 class Spring : public Pond<float> {
  public:
-  explicit Spring(const Options& options) : Pond(options, 12) {
+  explicit Spring(const Options& options, std::int64_t shift = 0)
+      : Pond(options, 12, MPI_COMM_WORLD, Norm::lossless, true, shift) {
     u = swell();
     solver.sources = [this](std::int64_t n) {
       ++lists;
       EXPECT_EQ(total(static_cast<double>(n)), static_cast<double>(3 * n));
       const double wavelet = ricker(n, 40, 8) + ricker(n, 2000, 8);
-      std::vector amplitudes{wavelet, -wavelet};
+      std::vector amplitudes{wavelet, -wavelet, 1e-3 * ricker(n, 700, 2)};
       if (edit) edit(n, amplitudes);
       return amplitudes;
     };
@@ -34,6 +35,7 @@ class Spring : public Pond<float> {
       swing();
       v += static_cast<float>(amplitudes[0]) * bump(3, 3);
       v += static_cast<float>(amplitudes[1]) * bump(8, 7);
+      v += static_cast<float>(faint_gain * amplitudes[2]) * bump(faint_x, 9);
     };
     solver.before_steps = [this](std::int64_t done) {
       first_step = last_output = done;
@@ -56,6 +58,8 @@ class Spring : public Pond<float> {
   }
 
   std::function<void(std::int64_t, std::vector<double>&)> edit;
+  double faint_x = 5;
+  double faint_gain = 1;
   std::int64_t lists = 0;
   std::int64_t lists_at_start = 0;
   std::int64_t first_step = -1;
@@ -79,11 +83,12 @@ class SourceList : public testing::Test {
 
 TEST_F(SourceList, ARestartListsASampleAndGivesTheSameBits) {
   for (const std::int64_t last : {1500L, 2300L, kSteps}) {
-    Spring spring(next_start());
+    // The second has other boxes, and the third those again.
+    Spring spring(next_start(), last == 1500 ? 0 : 1);
     EXPECT_EQ(spring.run_to(last), last < kSteps ? "stopped" : "");
     EXPECT_LT(spring.lists_at_start, 300);
     if (last < kSteps) continue;
-    Spring whole(exact_for(kSteps));
+    Spring whole(exact_for(kSteps), 1);
     whole.solve();
     EXPECT_TRUE((spring.u == whole.u).min());
   }
@@ -96,6 +101,15 @@ TEST_F(SourceList, AnotherWaveletIsRefusedBeforeAnyStepOnAllRanksOrOnOne) {
       if (is_on_all || world_rank() == 2) amplitudes[1] *= 1.001;
     };
     EXPECT_THAT(spring.run_to(kSteps), HasSubstr(is_on_all ? "another problem" : "on rank"));
+    EXPECT_EQ(spring.first_step, -1);
+  }
+}
+
+TEST_F(SourceList, AMovedSourceIsRefusedBeforeAnyStepOnAnyBoxes) {
+  for (const std::int64_t shift : {0, 1}) {
+    Spring spring(next_start(), shift);
+    ++spring.faint_x;
+    EXPECT_THAT(spring.run_to(kSteps), HasSubstr("as when one has moved"));
     EXPECT_EQ(spring.first_step, -1);
   }
 }
@@ -154,7 +168,7 @@ TEST_F(SourceList, ALaterStepTakesNewAmplitudesOnlyIfAllStoredOnesAreTheSame) {
 TEST_F(SourceList, SourcesThatTheBodyTurnsOffAreNoEdit) {
   Spring spring(next_start());
   spring.edit = [&](std::int64_t /*n*/, auto& amplitudes) {
-    if (spring.last_output > 1900) amplitudes = {0, 0};
+    if (spring.last_output > 1900) amplitudes = {0, 0, 0};
   };
   EXPECT_EQ(spring.run_to(kSteps), "");
 }
@@ -174,6 +188,17 @@ TEST_F(SourceList, AStopInTheLastListIsHeardAndLosesNoStep) {
   Spring spring(next_start());
   EXPECT_EQ(spring.run_to(kSteps), "");
   EXPECT_EQ(spring.first_step, kSteps);
+}
+
+TEST(SourceListOnOtherBoxes, ASourceThatHadNoEffectIsRefusedIfItHasOneNow) {
+  const Folder folder;
+  JobStarts job;
+  for (const bool is_restart : {false, true}) {
+    job.next();
+    Spring spring(exact_for(kSteps, &folder), is_restart ? 1 : 0);
+    spring.faint_gain = is_restart ? 1 : 0;
+    EXPECT_THAT(spring.run_to(1200), HasSubstr(is_restart ? "another problem" : "stopped"));
+  }
 }
 
 TEST(UntestedSourceList, AResumeHearsAStopWhileItLists) {

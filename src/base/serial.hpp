@@ -6,6 +6,7 @@
 #include <array>
 #include <concepts>
 #include <limits>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -41,7 +42,7 @@ class Serial {
     } else if constexpr (std::same_as<T, std::string> || std::same_as<T, Buffer>) {
       out.put_varint(value.size());
       out.put_bytes(std::as_bytes(std::span(value)));
-    } else if constexpr (kIs<T, std::vector>) {
+    } else if constexpr (kIs<T, std::vector> || kIs<T, std::map>) {
       out.put_varint(value.size());
       for (const auto& element : value) write(out, element);
     } else if constexpr (kIs<T, std::optional>) {
@@ -76,6 +77,13 @@ class Serial {
       value.clear();
       for (auto left = read_count(in, in.rest().size()); left > 0; --left) {
         read(in, value.emplace_back());
+      }
+    } else if constexpr (kIs<T, std::map>) {
+      value.clear();
+      for (auto left = read_count(in, in.rest().size()); left > 0; --left) {
+        typename T::key_type key{};
+        read(in, key);
+        read(in, value[key]);
       }
     } else if constexpr (kIs<T, std::optional>) {
       if (read_count(in, 1) == 1) read(in, value.emplace());
@@ -123,8 +131,8 @@ class Serial {
     using Plain = std::remove_const_t<T>;
     if constexpr (std::same_as<Plain, Box>) {
       return std::tie(value.origin, value.extent);
-    } else if constexpr (std::same_as<Plain, Index3>) {
-      return std::tie(value[0], value[1], value[2]);
+    } else if constexpr (requires { std::tuple_size<Plain>::value; }) {
+      return std::apply([](auto&... member) { return std::tie(member...); }, value);
     } else if constexpr (std::is_empty_v<Plain>) {
       return std::tuple();
     } else {

@@ -3,10 +3,9 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <cstring>
 #include <filesystem>
 #include <fstream>
-#include <iterator>
+#include <optional>
 
 #include "base/environment.hpp"
 #include "pulse/job_files.hpp"
@@ -27,14 +26,16 @@ class Memo {
       : file_(pulse::job_file(fmt::format(".memo-{}-{}", topic, key % kSlots))), key_(key) {}
 
   [[nodiscard]] std::optional<Bytes> read() const {
-    std::ifstream file(path_, std::ios::binary);
-    const std::string text(std::istreambuf_iterator<char>(file), {});
+    std::ifstream file(path_, std::ios::binary | std::ios::ate);
     std::uint64_t checksum = 0;
-    if (text.size() < sizeof checksum) return std::nullopt;
-    const auto bytes = std::as_bytes(std::span(text)).first(text.size() - sizeof checksum);
-    std::memcpy(&checksum, &text[bytes.size()], sizeof checksum);
-    if (checksum != base::checksum(bytes, key_)) return std::nullopt;
-    return Bytes(bytes.begin(), bytes.end());
+    const std::streamsize size = file.tellg() - std::streampos(sizeof checksum);
+    if (size < 0) return std::nullopt;
+    Bytes bytes(size);
+    file.seekg(0)
+        .read(reinterpret_cast<char*>(bytes.data()), size)
+        .read(reinterpret_cast<char*>(&checksum), sizeof checksum);
+    if (!file || checksum != base::checksum(bytes, key_)) return std::nullopt;
+    return bytes;
   }
 
   /// If this fails, the next start only takes longer.
@@ -57,9 +58,8 @@ class Memo {
 
 }  // namespace
 
-std::optional<Bytes> recall_or_take(const Communicator& comm, std::string_view topic,
-                                    std::uint64_t digest, const std::function<Bytes()>& take,
-                                    bool may_recall) {
+Bytes recall_or_take(const Communicator& comm, std::string_view topic, std::uint64_t digest,
+                     const std::function<Bytes()>& take, bool may_recall) {
   const std::string roll = base::environment_text(pulse::kRollVariable);
   std::array<std::uint64_t, 3> sums{digest, roll.empty() ? 0U : 1U, may_recall ? 0U : 1U};
   comm.start_all_reduce(std::span<std::uint64_t>(sums), MPI_SUM).wait();
@@ -74,8 +74,8 @@ std::optional<Bytes> recall_or_take(const Communicator& comm, std::string_view t
     const int holder =
         may_ask ? comm.all_reduce(own ? comm.rank() : comm.size(), MPI_MIN) : comm.size();
     if (holder == comm.size()) {
-      memo.write(take());
-      return std::nullopt;
+      memo.write(bytes = take());
+      return bytes;
     }
     bytes = own.value_or(Bytes());
     comm.broadcast(bytes, holder);

@@ -5,7 +5,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -15,10 +14,11 @@ namespace sbx::comm {
 
 /// `take` is collective, and gives all ranks the same. It must follow from what each rank's
 /// `digest` covers, which includes its rank. Returns what it gave before, if any rank's machine has
-/// kept that. Otherwise it calls `take`, keeps the result, and returns nothing. So it does unless
-/// all ranks `may_recall`. Collective.
-std::optional<std::vector<std::byte>> recall_or_take(
-    const Communicator& comm, std::string_view topic, std::uint64_t digest,
-    const std::function<std::vector<std::byte>()>& take, bool may_recall = true);
+/// kept that. Otherwise it calls `take`, and keeps and returns the result. So it does unless all
+/// ranks `may_recall`. Collective.
+std::vector<std::byte> recall_or_take(const Communicator& comm, std::string_view topic,
+                                      std::uint64_t digest,
+                                      const std::function<std::vector<std::byte>()>& take,
+                                      bool may_recall = true);
 
 }  // namespace sbx::comm

@@ -386,10 +386,9 @@ PresentInputs::PresentInputs(const comm::Communicator& comm, State& state,
     for_each_field(summaries_, [&](const auto& field) { Serial::write(out, field); });
     return bytes;
   };
-  if (const auto bytes = comm::recall_or_take(comm, "inputs", digest, take)) {
-    base::ByteReader in(*bytes, "summary of the inputs");
-    for_each_field(summaries_, [&](auto& field) { Serial::read(in, field); });
-  }
+  const auto bytes = comm::recall_or_take(comm, "inputs", digest, take);
+  base::ByteReader in(bytes, "summary of the inputs");
+  for_each_field(summaries_, [&](auto& field) { Serial::read(in, field); });
 }
 
 InputChange PresentInputs::change_since(const InputSummaries& stored,

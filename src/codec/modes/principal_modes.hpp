@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <span>
+#include <tuple>
 #include <vector>
 
 namespace sbx::codec {
@@ -19,6 +20,7 @@ struct Modes {
     return std::span(vectors).subspan(mode * size, size);
   }
   void add(double strength, std::span<const double> vector);
+  static auto fields(auto& s) { return std::tie(s.size, s.strengths, s.vectors); }
 };
 
 /// A matrix, by a function that writes any one of its columns.

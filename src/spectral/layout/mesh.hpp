@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "spectral/layout/cuts.hpp"
@@ -18,6 +19,8 @@ inline constexpr int kZ = 2;
 struct Range {
   std::int64_t start = 0;
   std::int64_t size = 0;
+
+  static auto fields(auto& s) { return std::tie(s.start, s.size); }
 };
 
 struct Mesh {

@@ -45,16 +45,14 @@ Dense every_second(const Dense& matrix, std::int64_t first) {
   return rows;
 }
 
-Model::Model(std::span<const Convolution> convolutions, std::span<const Range> blocks, double cut,
-             const fft::Agree& agree)
+Model::Model(std::span<const Convolution> convolutions, std::span<const Range> blocks, double cut)
     : convolutions_(convolutions),
       blocks_(blocks),
       n_(blocks.back().start + blocks.back().size),
       cut_(cut) {
-  for (const auto& [profile, strength] : convolutions)
-    agree(on_line_.emplace_back(profile.taps(n_)));
+  for (const auto& [profile, strength] : convolutions) on_line_.push_back(profile.taps(n_));
   for (const Range& block : blocks) {
-    if (!sizes_.contains(block.size)) find_modes(block.size, agree);
+    if (!sizes_.contains(block.size)) find_modes(block.size);
   }
   find_moments();
 }
@@ -139,10 +137,10 @@ double Model::beyond(std::size_t number, const Size& block, std::int64_t to,
 
 // The modes hold what a block gets, and what it gives. For other blocks that is the mirror image,
 // which even and odd modes hold anyway. For the block itself it has columns of its own.
-void Model::find_modes(std::int64_t size, const fft::Agree& agree) {
+void Model::find_modes(std::int64_t size) {
   Size& block = sizes_[size];
   for (const auto& [profile, strength] : convolutions_)
-    agree(block.between_mirrors.emplace_back(profile.taps(2 * size)));
+    block.between_mirrors.push_back(profile.taps(2 * size));
   const auto fill = [&](std::int64_t column, std::span<double> values) {
     const auto [number, from] = std::div(column, n_ + size);
     for (std::int64_t i = 0; i < size; ++i) {

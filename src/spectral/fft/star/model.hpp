@@ -31,8 +31,7 @@ Dense every_second(const Dense& matrix, std::int64_t first);
 /// The couplings in `double`, each worked out once.
 class Model {
  public:
-  Model(std::span<const Convolution> convolutions, std::span<const Range> blocks, double cut,
-        const fft::Agree& agree);
+  Model(std::span<const Convolution> convolutions, std::span<const Range> blocks, double cut);
 
   [[nodiscard]] std::int64_t count() const { return std::ssize(blocks_); }
   [[nodiscard]] const codec::Modes& modes(std::int64_t block) const { return of(block).modes; }
@@ -88,7 +87,7 @@ class Model {
   [[nodiscard]] double beyond(std::size_t number, const Size& block, std::int64_t to,
                               std::int64_t from) const;
 
-  void find_modes(std::int64_t size, const fft::Agree& agree);
+  void find_modes(std::int64_t size);
 
   const Dense& coupling(std::size_t number, std::int64_t i, std::int64_t j);
 

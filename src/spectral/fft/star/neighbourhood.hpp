@@ -27,6 +27,8 @@ struct Neighbourhood {
   /// The neighbours are equally thick, so their couplings mirror each other. Their sum and their
   /// difference then take their places, and each reaches only the even modes or only the odd.
   bool folded = false;
+
+  static auto fields(auto& s) { return std::tie(s.own, s.after, s.before, s.folded); }
 };
 
 /// Lists the inputs of two lines. `places` says where the block's moments lie in `moments`.

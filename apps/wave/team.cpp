@@ -125,6 +125,20 @@ Items broadcast_items(Items items, int from, const sbx::Collectives& ranks) {
   return items;
 }
 
+/// Runs `work`. Returns nothing, or its error as an exit code and the words.
+std::string error_of(const std::function<void()>& work) try {
+  work();
+  return {};
+} catch (const std::exception& exception) {
+  const sbx::Error error = as_error(exception);
+  if (error.exit() == sbx::Exit::halted) sbx::note_unfit(fmt::format("failed: {}", error.what()));
+  return static_cast<char>(error.exit()) + std::string(error.what());
+}
+
+[[noreturn]] void throw_error(const std::string& error) {
+  throw sbx::Error(static_cast<sbx::Exit>(error.front()), error.substr(1));
+}
+
 }  // namespace
 
 Team::Team(int& argc, char**& argv) {
@@ -272,25 +286,40 @@ void Team::swap_with(std::span<Swap> peers) const {
 }
 
 void Team::agree(const std::function<void()>& work, const std::function<void()>& meanwhile) const {
-  std::optional<sbx::Error> error;
-  try {
-    work();
-  } catch (const std::exception& exception) {
-    error = as_error(exception);
-    if (error->exit() == sbx::Exit::halted)
-      sbx::note_unfit(fmt::format("failed: {}", error->what()));
-  }
+  const std::string error = error_of(work);
   if (meanwhile) {
     MPI_Request request = MPI_REQUEST_NULL;
     int nothing = 0;  // MPI's barrier would open new links.
     MPI_Iallreduce(MPI_IN_PLACE, &nothing, 1, MPI_INT, MPI_MAX, comm_, &request);
     wait_politely(meanwhile, [&](int* done) { MPI_Test(&request, done, MPI_STATUS_IGNORE); });
   }
-  const auto first = static_cast<int>(-max(error ? -rank_ : -size_));
-  if (first == size_) return;
-  const std::string word =
-      broadcast(error ? static_cast<char>(error->exit()) + std::string(error->what()) : "", first);
-  throw sbx::Error(static_cast<sbx::Exit>(word.front()), word.substr(1));
+  settle(error, {});
+}
+
+void Team::agree_on_most(const std::function<void()>& work, std::span<double> most) const {
+  settle(error_of(work), most);
+}
+
+void Team::settle(const std::string& error, std::span<double> most) const {
+  std::vector all(most.begin(), most.end());
+  all.push_back(error.empty() ? -size_ : -rank_);
+  max_each(all);
+  if (const auto first = static_cast<int>(-all.back()); first < size_)
+    throw_error(broadcast(error, first));
+  std::copy_n(all.begin(), most.size(), most.begin());
+}
+
+std::string Team::from_root(const std::function<std::string()>& work) const {
+  std::string word;
+  if (is_root()) {
+    const std::string error = error_of([&] { word = work(); });
+    word = error.empty() ? std::move(word) + '+' : error + '-';
+  }
+  word = broadcast(std::move(word));
+  const bool has_failed = word.back() == '-';
+  word.pop_back();
+  if (has_failed) throw_error(word);
+  return word;
 }
 
 void Team::fail(const sbx::Error& error) const {

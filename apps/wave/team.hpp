@@ -69,6 +69,10 @@ class Team {
   /// Runs local `work`. If it throws anywhere, every rank throws the lowest such rank's error.
   /// Those that finish early call `meanwhile`, if it is given.
   void agree(const std::function<void()>& work, const std::function<void()>& meanwhile = {}) const;
+  /// The same, and `max_each` of the values that `work` has left in `most`, in one reduction.
+  void agree_on_most(const std::function<void()>& work, std::span<double> most) const;
+  /// Runs `work` on the root. Every rank returns its result, or throws its error.
+  [[nodiscard]] std::string from_root(const std::function<std::string()>& work) const;
 
   /// Reports `error` and ends the process. If all ranks fail together they say so once; otherwise
   /// this aborts the job, since the others would wait for ever.
@@ -76,6 +80,7 @@ class Team {
 
  private:
   [[nodiscard]] const sbx::Collectives& ranks() const;
+  void settle(const std::string& error, std::span<double> most) const;
 
   MPI_Comm comm_ = MPI_COMM_WORLD;
   int rank_ = 0;

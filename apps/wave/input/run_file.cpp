@@ -10,15 +10,16 @@
 #include <cstdio>
 #include <fstream>
 #include <future>
-#include <iterator>
-#include <new>
 #include <nlohmann/json.hpp>
+#include <sstream>
 #include <thread>
 #include <utility>
 
 #include "file.hpp"
+#include "input/parsed_file.hpp"
 #include "model/copies.hpp"
 #include "pulse/job_notes.hpp"
+#include "sbx/version.hpp"
 
 namespace wave {
 namespace {
@@ -31,8 +32,9 @@ constexpr std::string_view kFinished = "finished";
 constexpr const char* kSharedCopy = ".inputs";
 
 std::string read_copy(const std::string& path) {
-  std::ifstream file(path);
-  return {std::istreambuf_iterator<char>(file), {}};
+  std::ostringstream text;
+  text << std::ifstream(path).rdbuf();
+  return std::move(text).str();
 }
 
 /// An empty `suffix` gives an empty path.
@@ -71,11 +73,7 @@ void require_same_overrides(const Team& team, const std::string& overrides) {
 /// Only the root needs the file. But after a failure any machine may be the root, so a copy that
 /// another rank can read must say the same.
 std::string read_alike(const Team& team, const fs::path& path) {
-  std::string text;
-  team.agree([&] {
-    if (team.is_root()) text = read_run_file(path);
-  });
-  text = team.broadcast(std::move(text));
+  std::string text = team.from_root([&] { return read_run_file(path); });
   team.agree([&] {
     if (team.is_root() || access(path.c_str(), R_OK) != 0) return;
     if (say_the_same(text, read_run_file(path), path)) return;
@@ -83,27 +81,6 @@ std::string read_alike(const Team& team, const fs::path& path) {
                     path.string(), team.rank());
   });
   return text;
-}
-
-/// Parsing takes some 35 times a list's size in memory, so only the root parses the long ones.
-Settings parse_once(const Team& team, const std::string& text, const fs::path& path,
-                    const std::vector<std::string>& overrides) {
-  Settings settings;
-  std::string rest;
-  team.agree([&] {
-    try {
-      if (team.is_root()) settings = parse_settings(text, path, overrides, &rest);
-    } catch (const std::bad_alloc&) {
-      throw bad_input("{} is too large to parse in the memory of rank 0; give it fewer receivers",
-                      path.string());
-    }
-  });
-  rest = team.broadcast(std::move(rest));
-  if (!team.is_root()) settings = parse_settings(rest, path, {});
-  settings.dt_label = team.broadcast(settings.dt_label);
-  settings.problem.sources = team.broadcast(std::move(settings.problem.sources));
-  settings.problem.receivers = team.broadcast(std::move(settings.problem.receivers));
-  return settings;
 }
 
 std::vector<TableFile*> tables_of(Settings& settings) {
@@ -129,6 +106,31 @@ std::string read_table_alike(const Team& team, const fs::path& path) {
 std::string digest_of(std::string_view text) {
   return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
 }
+
+/// The parsed form of the job's run file, as the root of an earlier start left it on this machine.
+class KeptForm {
+ public:
+  /// With an empty `suffix`, nothing is kept.
+  KeptForm(const std::string& suffix, std::string_view text)
+      : path_(in_job(suffix.empty() ? "" : suffix + "-parsed")),
+        key_(fmt::format("{} {} ", sbx::version(), digest_of(text))) {}
+
+  /// Empty unless it is whole, and is that of the text.
+  [[nodiscard]] std::string read() const {
+    const std::string all = read_copy(path_.get());
+    std::string parsed = all.substr(all.find('\n') + 1);
+    return all.starts_with(head(parsed)) ? parsed : "";
+  }
+  void write(const std::string& parsed) const { write_copy(path_.get(), head(parsed) + parsed); }
+
+ private:
+  [[nodiscard]] std::string head(std::string_view parsed) const {
+    return key_ + digest_of(parsed) + '\n';
+  }
+
+  sbx::base::PrivatePath path_;
+  std::string key_;
+};
 
 /// What the launcher is told of a command: its files' digest, and at last `kFinished`.
 std::string note_of(const std::string& command, std::string_view state) {
@@ -160,7 +162,6 @@ sbx::Error inputs_have_changed() {
 RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
                  const std::vector<std::string>& overrides) {
   const auto assignments = fmt::format("{}", fmt::join(overrides, " "));
-  require_same_overrides(team, assignments);
   const auto& command = command_ =
       digest_of(fmt::format("{}\n{}\n{}\n{}\n{}", variable("SBX_JOB"), fs::current_path().string(),
                             path.string(), out.string(), assignments));
@@ -170,23 +171,53 @@ RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
     if (team.is_root()) shared_copy_ = out / kSharedCopy;
   }
   auto copy = read_copy(in_job(own_copy_).get());
-  if (team.max(copy.empty() ? 0 : 1) == 0) {
-    copy = read_copy(shared_copy_);
-    if (!copy.starts_with(command)) copy.clear();
-  }
   // Within one start, only a script gives the command again.
   const auto head = fmt::format("{}\n{}\n", command, variable("SBX_JOB_START"));
-  const bool has_finished = copy == kFinished || has_note(note_of(command, kFinished));
-  std::array most{has_finished || copy.starts_with(head) ? 1.0 : 0.0,
-                  copy.empty() ? -1.0 : team.rank()};
-  team.max_each(most);
-  const bool is_scripts = most[0] > 0;
-  auto holder = is_scripts ? -1 : static_cast<int>(most[1]);
+  const auto look = [&] {
+    const bool has_finished = copy == kFinished || has_note(note_of(command, kFinished));
+    // A double holds 53 bits.
+    const auto given =
+        static_cast<double>(XXH3_64bits(assignments.data(), assignments.size()) >> 11);
+    std::array most{has_finished || copy.starts_with(head) ? 1.0 : 0.0,
+                    copy.empty() ? -1.0 : team.rank(), given, -given};
+    team.max_each(most);
+    if (most[2] != -most[3]) require_same_overrides(team, assignments);
+    return std::pair(most[0] > 0, static_cast<int>(most[1]));
+  };
+  auto found = look();
+  if (found.second < 0) {
+    copy = read_copy(shared_copy_);
+    if (!copy.starts_with(command)) copy.clear();
+    found = look();
+  }
+  const bool is_scripts = found.first;
+  int holder = is_scripts ? -1 : found.second;
 
   std::string packed;
   std::vector<std::string> files;
+  const auto note_files = [&] {
+    if (!packed.empty()) settings_.job_inputs = {command, digest_of(packed)};
+  };
+  const auto tell_launcher = [&] {
+    note_files();
+    if (shared_copy_.empty()) return;
+    if (is_scripts) return sbx::pulse::leave_job_note(note_of(command, kFinished));
+    hold_to_first_files(settings_.job_inputs);
+  };
   const auto parse = [&] {
-    settings_ = parse_once(team, team.is_root() ? files.at(0) : "", path, overrides);
+    const std::string parsed = team.from_root([&] {
+      if (holder >= 0) nlohmann::json::from_cbor(packed).get_to(files);
+      const KeptForm kept(own_copy_, files.at(0));
+      std::string form = holder >= 0 ? kept.read() : "";
+      if (form.empty()) {
+        kept.write(form = parse_whole(files.at(0), path, overrides, settings_));
+      } else {
+        settings_ = settings_of(form, path);
+      }
+      if (holder >= 0) tell_launcher();
+      return form;
+    });
+    if (!team.is_root()) settings_ = settings_of(parsed, path);
     const auto& archive = settings_.options.checkpoint.archive;
     archived_copy_ = shared_copy_.empty() || archive.empty() ? "" : archive / kSharedCopy;
   };
@@ -201,9 +232,6 @@ RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
   }
   if (holder >= 0) {
     packed = team.give_to_machines(copy.substr(copy.find('\n', command.size() + 1) + 1), holder);
-    team.agree([&] {
-      if (team.is_root()) nlohmann::json::from_cbor(packed).get_to(files);
-    });
     parse();
   }
   const auto tables = tables_of(settings_);
@@ -211,15 +239,11 @@ RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
     for (const TableFile* table : tables) files.push_back(read_table_alike(team, table->path));
     if (!shared_copy_.empty() && !is_scripts) nlohmann::json::to_cbor(files, packed);
     packed = team.give_to_machines(packed, 0);
+    team.agree(tell_launcher);
   }
   for (std::size_t i = 0; team.is_root() && i < tables.size(); ++i)
     tables[i]->bytes = std::make_shared<const std::string>(std::move(files.at(i + 1)));
-  if (!packed.empty()) settings_.job_inputs = {command, digest_of(packed)};
-  team.agree([&] {
-    if (shared_copy_.empty()) return;
-    if (is_scripts) return sbx::pulse::leave_job_note(note_of(command, kFinished));
-    hold_to_first_files(settings_.job_inputs);
-  });
+  note_files();
   copy = is_scripts ? std::string(kFinished) : head + packed;
   write_copy(in_job(own_copy_).get(), copy);
   if (!shared_copy_.empty()) to_share_ = std::move(copy);

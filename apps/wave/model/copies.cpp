@@ -42,6 +42,7 @@ Copies::Copies(Model model) : model_(std::move(model)) {
 }
 
 void Copies::check(const Team& team) const {
+  if (!std::holds_alternative<FileModel>(model_)) return;
   const auto count = static_cast<std::size_t>(team.max(static_cast<double>(files_.size())));
   for (std::size_t i = 0; i < count; ++i) {
     team.agree([&] {

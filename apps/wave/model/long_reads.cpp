@@ -89,16 +89,16 @@ std::vector<Box> boxes_to_read(const Index3& grid, std::span<const Box> homes, A
 
 std::vector<double> read_together(const Team& team, const Model& model, const Index3& model_grid,
                                   const Problem& problem, std::span<const Box> homes) {
-  auto order = kGridOrder;
-  team.agree([&] {
-    if (team.is_root() && model_grid == problem.grid && sbx::volume(model_grid) > kMostReads)
-      order = order_of(model, problem);
-  });
-  std::ranges::copy(team.broadcast(std::vector<std::int64_t>(order.begin(), order.end())),
-                    order.begin());
-  const auto boxes = boxes_to_read(problem.grid, homes, order);
-  const bool is_shared = std::holds_alternative<FileModel>(model) && model_grid == problem.grid &&
-                         !std::ranges::equal(boxes, homes);
+  std::vector<Box> boxes;
+  if (std::holds_alternative<FileModel>(model) && model_grid == problem.grid &&
+      sbx::volume(model_grid) > kMostReads) {
+    const std::string axes = team.from_root([&] {
+      const AxisOrder order = order_of(model, problem);
+      return std::string(order.begin(), order.end());
+    });
+    boxes = boxes_to_read(problem.grid, homes, {axes[0], axes[1], axes[2]});
+  }
+  const bool is_shared = !boxes.empty() && !std::ranges::equal(boxes, homes);
   std::vector<double> speeds;
   team.agree([&] {
     speeds = read_repeated(model, model_grid, problem,

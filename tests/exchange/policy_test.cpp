@@ -163,6 +163,16 @@ TEST(Policy, SpendsLittleOnDearTimingsAmongScatteringStepsOnAStarvedLink) {
   EXPECT_GT(timed_s, 0);
 }
 
+TEST(Policy, DoesNotStopTheFirstRoundOfALargeJobForATiming) {
+  const World world{.latency_s = 0.5};
+  const Observation seen = world.step(kFull);
+  Policy policy(world.link_s_per_byte(), 0.2);
+  EXPECT_FALSE(policy.wants_link_timed(seen));
+  policy.observe(seen, std::nullopt);
+  EXPECT_TRUE(policy.wants_link_timed(seen));
+  EXPECT_FALSE(policy.has_slowed(seen));
+}
+
 TEST(Policy, IsNotPutOffByExactStepsOrByAHistoryThatIsStillCold) {
   const World world{25};
   Policy policy(world.link_s_per_byte());

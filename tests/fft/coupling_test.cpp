@@ -4,6 +4,7 @@
 #include <random>
 #include <vector>
 
+#include "base/serial.hpp"
 #include "codec/modes/taps.hpp"
 #include "spectral/fft/star/symbols.hpp"
 #include "spectral/lines/cosines.hpp"
@@ -76,7 +77,11 @@ TEST(Couplings, MakeTheConvolutionOnLinesOfManyBlocks) {
     for (auto& value : values) value.line[0] = std::normal_distribution()(random);
     for (const auto& terms : {symbols::laplacian(), symbols::gradient(0.5, 0.3)}) {
       const Symbols<double> all(terms, {{n, 8, 8}, {1, 1, 1}, {{}, {sizes[0], 8, 8}}}, true, kCut);
-      Line<double> line(all.convolutions(kX), blocks, kCut);
+      // Ranks get their lines as bytes.
+      using Serial = base::Serial<base::Integers::fixed>;
+      auto line = Serial::from_bytes<Line<double>>(
+          Serial::to_bytes(Line<double>(all.convolutions(kX), blocks, kCut)), "line");
+      line.make_room();
       for (std::size_t i = 0; const auto& [profile, strength] : all.convolutions(kX)) {
         EXPECT_LT(strength * rms_error(profile, blocks, values, coupled(line, i++, blocks, values)),
                   0.2 * kCut)

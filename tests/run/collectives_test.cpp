@@ -65,10 +65,10 @@ TEST(Collectives, OfAPlanAreFewOnceTheLinkIsTimed) {
   const auto out = run.plan<float>(layout);
   collectives = 0;
   const auto back = run.plan<float>(reverse(layout));
-  EXPECT_LE(collectives, 4);
+  EXPECT_LE(collectives, 2);
 }
 
-// They are 160, and up to ten more if the link's timing is disturbed.
+// They are 90, and up to ten more if the link's timing is disturbed.
 TEST(Collectives, OfAResumeAreBounded) {
   const Folder folder;
   for (const std::int64_t done : {0, 1}) {
@@ -80,9 +80,26 @@ TEST(Collectives, OfAResumeAreBounded) {
     const Fft<float> fft(run, {kGrid, {1, 1, 1}, slab(0)});
     run.protect(Field<float>{.name = "u", .values = u, .grid = kGrid, .box = slab(0)});
     Solver solver = untested(run);
-    solver.before_steps = [](std::int64_t) { EXPECT_LE(collectives, 170); };
+    solver.before_steps = [](std::int64_t) { EXPECT_LE(collectives, 100); };
     EXPECT_EQ(solve_to(done + 1, run, solver), done);
   }
+}
+
+TEST(Collectives, OfAnFftAreFewInALaunchersRestart) {
+  constexpr Index3 kLarge{96, 32, 32};
+  JobStarts job;
+  const auto count = [&](const char* same_links) {
+    job.next(false);
+    setenv("SBX_SAME_LINKS", same_links, 1);  // NOLINT(concurrency-mt-unsafe)
+    sbx::Run run(MPI_COMM_WORLD, {.steps = 10, .progress = nullptr});
+    const std::int64_t rank = world_rank();
+    collectives = 0;
+    Fft<float> fft(run, {kLarge, {1, 1, 1}, {{rank / 2 * 48, rank % 2 * 16, 0}, {48, 16, 32}}});
+    const auto laplacian = fft.plan(symbols::laplacian());
+    return collectives;
+  };
+  count("0");
+  EXPECT_LE(count("1"), 16);
 }
 
 TEST(Collectives, OfALaunchersRestartDoNotGrowWithItsInputs) {
@@ -105,7 +122,7 @@ TEST(Collectives, OfALaunchersRestartDoNotGrowWithItsInputs) {
     return solve_to(done + 1, run, solver);
   };
   EXPECT_EQ(start(0, 1000), 0);
-  EXPECT_EQ(start(1, 120), 1);
+  EXPECT_EQ(start(1, 75), 1);
   if (world_rank() == 2) inputs[3][100] = 2;
   EXPECT_THROW(start(2, 0), Error);
 }

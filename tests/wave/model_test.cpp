@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <numeric>
+#include <random>
 
 #include "file.hpp"
 #include "model/readers.hpp"
@@ -23,6 +24,29 @@ const Box kWhole{{}, kProblem.grid};
 
 std::vector<Model> built_in() {
   return {LayeredModel{{1500, 2500, 4500}, {100, 410}}, RandomModel{1500, 4500}, BasinModel{}};
+}
+
+TEST(BuiltInModel, RepeatsAlikeInBoxesThatMeetPartsOfItsPeriod) {
+  const Index3 period{9, 21, 8};
+  Problem once = kProblem;
+  once.grid = period;
+  std::mt19937 random(1);
+  for (const auto& model : built_in()) {
+    const auto whole = read_speeds(model, once, {{}, period});
+    for (int draw = 0; draw < 100; ++draw) {
+      Box box;
+      for (std::size_t axis = 0; axis < 3; ++axis) {
+        box.origin[axis] = static_cast<std::int64_t>(random() % kProblem.grid[axis]);
+        box.extent[axis] =
+            static_cast<std::int64_t>(random() % (kProblem.grid[axis] - box.origin[axis] + 1));
+      }
+      const auto speeds = read_repeated(model, period, kProblem, box);
+      for_each_node(box, [&](Index3 node, std::int64_t at) {
+        for (std::size_t axis = 0; axis < 3; ++axis) node[axis] %= period[axis];
+        ASSERT_EQ(speeds.at(at), whole[offset_in({{}, period}, node)]) << draw;
+      });
+    }
+  }
 }
 
 TEST(BuiltInModel, IsTheSameInAnyBox) {

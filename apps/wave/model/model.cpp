@@ -7,6 +7,7 @@
 #include <bit>
 #include <cctype>
 #include <cmath>
+#include <utility>
 
 #include "file.hpp"
 #include "model/readers.hpp"
@@ -28,6 +29,26 @@ std::vector<double> evaluate(const FileModel& model, const Problem& problem, con
         model.path.string(), fmt::join(node, ", "), speeds[at], byte_order_advice(model));
   });
   return speeds;
+}
+
+/// Copies the `values` of a `piece` of the period to all its places in `box`.
+void repeat(const std::vector<double>& values, const Box& piece, const Index3& period,
+            const Box& box, std::vector<double>& speeds) {
+  Box copies;
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    copies.origin[axis] = box.origin[axis] / period[axis];
+    copies.extent[axis] = box.extent[axis] / period[axis] + 2;
+  }
+  for_each_node(copies, [&](const Index3& copy, std::int64_t /*at*/) {
+    Box place = piece;
+    for (std::size_t axis = 0; axis < 3; ++axis) place.origin[axis] += copy[axis] * period[axis];
+    Box lines = sbx::intersect(place, box);
+    if (sbx::volume(lines.extent) == 0) return;
+    const auto length = std::exchange(lines.extent[2], 1);
+    for_each_node(lines, [&](const Index3& first, std::int64_t /*at*/) {
+      std::copy_n(&values[offset_in(place, first)], length, &speeds[offset_in(box, first)]);
+    });
+  });
 }
 
 }  // namespace
@@ -54,12 +75,23 @@ std::vector<double> read_repeated(const Model& model, const Index3& model_grid, 
                                   const Box& box) {
   if (model_grid == problem.grid) return read_speeds(model, problem, box);
   problem.grid = model_grid;
-  const Box period{{}, model_grid};
-  const auto once = read_speeds(model, problem, period);
+  // A box of a large job may meet only a small part of the period, in two pieces along each axis.
+  // A file is read in one piece, since its reader may have to scan it.
+  const bool is_file = std::holds_alternative<FileModel>(model);
+  Box met{{}, model_grid};
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    if (is_file || box.extent[axis] >= model_grid[axis]) continue;
+    met.origin[axis] = box.origin[axis] % model_grid[axis];
+    met.extent[axis] = box.extent[axis];
+  }
   std::vector<double> speeds(sbx::volume(box.extent));
-  for_each_node(box, [&](Index3 node, std::int64_t at) {
-    for (std::size_t axis = 0; axis < 3; ++axis) node[axis] %= model_grid[axis];
-    speeds[at] = once[offset_in(period, node)];
+  for_each_node({{}, {2, 2, 2}}, [&](const Index3& wraps, std::int64_t /*at*/) {
+    Box piece = met;
+    for (std::size_t axis = 0; axis < 3; ++axis)
+      piece.origin[axis] -= wraps[axis] * model_grid[axis];
+    piece = sbx::intersect(piece, {{}, model_grid});
+    if (sbx::volume(piece.extent) > 0)
+      repeat(read_speeds(model, problem, piece), piece, model_grid, box, speeds);
   });
   return speeds;
 }

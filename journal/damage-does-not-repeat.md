@@ -51,7 +51,8 @@ A release of a random size was never kept, since it looked like four flips. `lon
 | Other sizes, three times in the very same step and value, which no flips of one right value explain | Keeps the fourth try |
 | Other sizes under `sbx node`, in the very same step on two machines | Keeps it, from the fourth try on |
 
-An exact pass that is summed follows the same rule.
+An exact pass that is summed follows the same rule. A value that has grown 2^32 times is a flip if it responds to the probe at all, since a forced cell grows less than the state.
+A solver may end the job for the probe's state, as by a check of its mass. So the probe leaves a note first, and one with no answer clears the solver.
 
 | Option | Why not |
 | --- | --- |
@@ -66,7 +67,7 @@ An exact pass that is summed follows the same rule.
 With no replay to clear the solver, the least jump was 0.1% of the peak. A flip of 0.04% left a tester's state 1.7% off, though that solver balanced a hundred times better.
 `FaintJumps` now takes any change over a millionth of the peak, which is the energy of an error of 1e-3, if it is eight times the imbalances before it and after it. It waits for two more readings, or until a save or the end. It takes no reading of its own.
 
-A false alarm costs a restart, which under `mpirun` is an exit with 70. So a faint loss, as by a filter that the net input leaves out, counts only under sbx's launchers. And once any jump has proved the solver's own, the least is 0.1% again.
+A false alarm costs a restart, which under `mpirun` is an exit with 70. So a faint loss, as by a filter that the net input leaves out, counts only under sbx's launchers. And once any jump has proved the solver's own, the least is 0.1% again. So it is after three faint jumps that were unlike, since a solver's random drops never come again.
 Simply lowering the floor was not built: each onset of a small imbalance would go back, and again at each threefold rise.
 
 ## What lost
@@ -97,6 +98,7 @@ Simply lowering the floor was not built: each onset of a small imbalance would g
 
 - Where no rank can be moved, a stuck bit of a mantissa, a sign, a work array or a value that is exactly 0 still passes for the solver's own. A solver that multiplies one value by about a power of two can pass for a stuck bit, and must then be resumed on other ranks.
 - A stuck bit passes anywhere if it neither stands out among the step's changes nor shows in one rank's energy. Four such small flips in the very same step pass too.
+- A sick machine that has made three faint flips may make more, unless it has been drained. A start that is killed in its probe's very step clears a stuck bit.
 - A run's first step is not judged. Its second is only for a fourfold rise, since a scheme's first step may be of another kind.
 - At round-off, a save that only `save_next` asks for has no report. If the run is killed right after it, the steps since the last reading stay unjudged.
 - A solver whose own jump is in one value never gets past it, if its step differs in each try. Nor does it outside `sbx node` if its cell does. Those are the tries of a sick machine.

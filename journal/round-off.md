@@ -143,7 +143,7 @@ Wider sums lost, since the transforms, the stored modes and the codec still roun
 
 **The choice.** At round-off, an operator with such a gain takes its lossy route in double: edges for `Derivatives` where its boxes allow, and else the star. That covers odd derivatives with no shift, and shifts that are not whole cells, but not staggered first derivatives.
 
-**The cost.** Such an operator holds its inputs and its work arrays in double, and computes in double, which was not timed. Over six steps on 512 planes, of which one is exact, the bytes shrank 4.9 times by `Fft` where they had 4.8, and 5.2 times by `Derivatives` as before.
+**The cost.** Such an operator holds its work arrays in double, and by edges a copy of its inputs too. A model tester found that it took about twice the CPU time. At first the star copied its inputs too, and a divergence by `Fft` took 2.25 times raw's memory, where it had taken 1.11. It now takes 1.41 times. Over six steps on 512 planes, of which one is exact, the bytes shrank 4.9 times by `Fft` where they had 4.8, and 5.2 times by `Derivatives` as before.
 A field that is one checker in each line went from 8.5 to 4.5 by `Derivatives`. An axis that is too thin for edges, beside one that is not, now sends doubles. Other operators and other levels are as they were.
 
 ## An ignition

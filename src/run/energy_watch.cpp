@@ -1,6 +1,7 @@
 // The part of a run that reads the energy of its real steps, and looks for jumps in it. See
 // journal/watching-the-energy.md.
 #include <algorithm>
+#include <cfloat>
 #include <cmath>
 
 #include "base/square.hpp"
@@ -21,6 +22,14 @@ constexpr std::int64_t kFreeReplays = 512;
 constexpr std::int64_t kStepsForAReplay = 32;
 /// Of the energy, by promise 2. That also covers its sum over other boxes.
 constexpr double kMostChangeByRestore = 1e-3;
+
+/// No balance holds while a wavelet's first values are denormal. A jump is judged some steps later,
+/// by when they have grown. Collective.
+bool has_just_underflowed(run::State& state, const run::Jump& jump) {
+  constexpr double kClearOfDenormals = 0x1p48 * FLT_MIN;
+  const auto is_tiny = [](double value) { return value < kClearOfDenormals; };
+  return std::isfinite(jump.imbalance) && std::ranges::all_of(state.largest(), is_tiny);
+}
 
 }  // namespace
 
@@ -150,7 +159,10 @@ void Run::Impl::note_step_for_watch(const std::optional<Energy>& share,
 // a false alarm cost nothing but time. One such alarm is enough for a run.
 run::OwnEnergy::Faint Run::Impl::faint_jumps_to_heed() const {
   using enum run::OwnEnergy::Faint;
-  return has_recorded(Setback::kUnbalanced) ? none : watch_.has_launcher ? all : rises;
+  const double faint = run::OwnEnergy::kLeastJumpWithNetInput * watch_.test.memory().peak;
+  if (has_recorded(Setback::kUnbalanced) || are_faint_jumps_usual(watch_.sightings, faint))
+    return none;
+  return watch_.has_launcher ? all : rises;
 }
 
 void Run::Impl::check_energy(bool waits) {
@@ -193,7 +205,8 @@ bool Run::Impl::may_replay() const {
 // The sum sees damage in any case, so a jump only spares the steps until that is due.
 void Run::Impl::take_up(const run::Jump& jump) {
   if (!is_summed() && !watch_.sum) {
-    if (!own_energy_ && replays_jump(jump)) return watch_.test.excuse(jump);
+    if (own_energy_ ? has_just_underflowed(state_, jump) : replays_jump(jump))
+      return watch_.test.excuse(jump);
     return go_back_for(jump,
                        std::isfinite(jump.imbalance) ? Setback::kEnergy : Setback::kNotFinite);
   }

@@ -10,8 +10,7 @@ namespace {
 
 /// Under this share of its own highest amplitude, a source cannot double the energy.
 constexpr double kSilentShare = 1e-6;
-/// The least jumps, as shares of the highest energy so far.
-constexpr double kLeastJumpWithNetInput = 1e-3;
+/// The least jump with no net input, as a share of the highest energy so far.
 constexpr double kLeastJumpWithout = 3;
 
 }  // namespace

@@ -18,6 +18,8 @@ namespace sbx::run {
 
 class OwnEnergy {
  public:
+  /// As a share of the highest energy so far. A smaller one is faint.
+  static constexpr double kLeastJumpWithNetInput = 1e-3;
   /// Which faint jumps count, if there is a net input.
   enum class Faint : std::uint8_t { none, rises, all };
 

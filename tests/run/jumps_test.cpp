@@ -54,6 +54,12 @@ class Walk {
   std::int64_t step_ = 0;
 };
 
+TEST(JumpTest, ASpongeThatTakesUpAJumpDoesNotExcuseIt) {
+  Walk walk(1);
+  for (int n = 0; n < 8; ++n) EXPECT_FALSE(walk.read(0, 0.0));
+  EXPECT_TRUE(walk.read(0.8, -0.2));
+}
+
 TEST(JumpTest, NoiseIsNoJumpHoweverLoudlyAReportHearsIt) {
   for (unsigned seed = 0; seed < 60; ++seed) {
     Walk walk(seed, std::pow(10, seed % 3));

@@ -127,6 +127,14 @@ TEST(Remedy, ALoneValueIsKeptOnlyIfNoStuckBitExplainsIt) {
   EXPECT_EQ(probe_due(probed(Origin::solver), 110), nullptr);
 }
 
+TEST(Probe, ShowsAVastFlipInAForcedCell) {
+  const auto origin = [](double response) {
+    return origin_by_probe({9, 0, 1, 0, 1}, {9, 0, 1, 1e38, 1 + response * kProbeShare});
+  };
+  EXPECT_EQ(origin(0.4), Origin::flip);
+  EXPECT_EQ(origin(0), Origin::solver);
+}
+
 TEST(Remedy, AJumpOfTheSolversOwnExcusesOnlyItsLike) {
   const std::vector loss{own_jump(jump(-0.5), 10)};
   const std::vector ignition{own_jump(jump(1e3), 1)};

@@ -233,6 +233,22 @@ TEST(AtRoundOff, AFaintFlipIsRolledBack) {
   }
 }
 
+TEST(AtRoundOff, FaintJumpsAtRandomStepsGoBackOnlyThreeTimes) {
+  Starts run({Compress::round_off, Water::damped});
+  std::vector<int> codes;
+  for (const std::int64_t step : {140, 240, 275, 320})
+    codes.push_back(run.next({releasing(step, -0.1F - 1e-4F * static_cast<float>(step))}));
+  EXPECT_THAT(codes, ElementsAre(70, 70, 70, 0));
+}
+
+TEST(AtRoundOff, AProbeThatEndsItsStartIsNotTakenAgain) {
+  Starts run({Compress::round_off, Water::damped});
+  const Edit stuck = sticking(240, kTopOfExponent, 2000);
+  const Edit failing = changing(240, [](Lake&) { throw Error(Exit::bad_input, "a check"); });
+  const std::vector codes{run.next({stuck}), run.next({stuck}), run.next({failing}), run.next()};
+  EXPECT_THAT(codes, ElementsAre(70, 70, 64, 0));
+}
+
 TEST(AtRoundOff, AFaintGainThatGoesOnIsNoDamage) {
   std::vector<Edit> gains;
   for (std::int64_t step = 210; step < kLast; ++step) gains.push_back(scaling(step, 1.000002F));

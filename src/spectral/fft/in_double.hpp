@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <map>
 #include <span>
 #include <type_traits>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "codec/kernels/aligned.hpp"
 #include "run/access.hpp"
 #include "sbx/fft.hpp"
+#include "spectral/fft/star_sum.hpp"
 #include "spectral/lines/results.hpp"
 
 namespace sbx::spectral::fft {
@@ -31,24 +33,38 @@ inline bool needs_double(Run& run, std::span<const FftTerm> terms) {
 template <class T, class R>
 class Widened {
  public:
+  /// A star needs no copy of its inputs.
+  void apply(StarSum<R>& star, std::span<const std::span<const T>> in, const Results<T>& results) {
+    with_results(results, [&](const Results<R>& wide) { star.apply(in, wide); });
+  }
+
   void apply(auto& route, std::span<const std::span<const T>> in, const Results<T>& results) {
-    if constexpr (std::is_same_v<T, R>) {
-      route.apply(in, results);
-    } else {
-      inputs_.resize(in.size());
-      std::vector<std::span<const R>> wide;
-      for (std::size_t field = 0; field < in.size(); ++field) {
-        inputs_[field].assign(in[field].begin(), in[field].end());
-        wide.emplace_back(inputs_[field]);
-      }
-      const Update<R> update = [&](std::int64_t first, std::span<const std::span<R>> parts) {
-        deliver(first, parts, results);
-      };
-      route.apply(wide, {.update = &update});
-    }
+    std::vector<std::span<const R>> fields;
+    for (const auto field : in) fields.push_back(widen(field, fields.size()));
+    with_results(results, [&](const Results<R>& wide) { route.apply(fields, wide); });
   }
 
  private:
+  std::span<const R> widen(std::span<const T> field, std::size_t copy) {
+    if constexpr (std::is_same_v<T, R>) {
+      return field;
+    } else {
+      inputs_[copy].assign(field.begin(), field.end());
+      return inputs_[copy];
+    }
+  }
+
+  void with_results(const Results<T>& results, const auto& apply) {
+    if constexpr (std::is_same_v<T, R>) {
+      apply(results);
+    } else {
+      const Update<R> update = [&](std::int64_t first, std::span<const std::span<R>> parts) {
+        deliver(first, parts, results);
+      };
+      apply(Results<R>{.update = &update});
+    }
+  }
+
   void deliver(std::int64_t first, std::span<const std::span<R>> parts, const Results<T>& results) {
     const std::size_t size = parts[0].size();
     if (results.update != nullptr) batch_.resize(parts.size() * size);
@@ -62,7 +78,7 @@ class Widened {
     if (results.update != nullptr) (*results.update)(first, narrow);
   }
 
-  std::vector<codec::AlignedVector<R>> inputs_;
+  std::map<std::size_t, codec::AlignedVector<R>> inputs_;
   codec::AlignedVector<T> batch_;
 };
 

@@ -48,13 +48,19 @@ void StarSum<R>::plan(std::span<const std::size_t> exact, Method method) {
 }
 
 template <class R>
-void StarSum<R>::apply(std::span<const std::span<const R>> in, const Results<R>& results) {
+template <class T>
+void StarSum<R>::apply(std::span<const std::span<const T>> in, const Results<R>& results) {
   const auto array = [&](std::size_t field) {
     return reinterpret_cast<R*>(arrays_.array(field).data());
   };
   const auto forward = [&](const Home& home) {
-    for (std::size_t field = 0; field < in.size(); ++field)
-      along_z_.forward(in[field], array(field), home, *waits_);
+    for (std::size_t field = 0; field < in.size(); ++field) {
+      if constexpr (std::is_same_v<T, R>) {
+        along_z_.forward(in[field], array(field), home, *waits_);
+      } else {
+        along_z_.forward_floats(in[field], array(field), home, *waits_);
+      }
+    }
   };
   star_.value().apply(forward, [&](const Home& home) {
     std::vector<const R*> outputs(std::ranges::max(terms_, {}, &FftTerm::out).out + 1);
@@ -65,5 +71,10 @@ void StarSum<R>::apply(std::span<const std::span<const R>> in, const Results<R>&
 
 template class StarSum<float>;
 template class StarSum<double>;
+template void StarSum<float>::apply(std::span<const std::span<const float>>, const Results<float>&);
+template void StarSum<double>::apply(std::span<const std::span<const float>>,
+                                     const Results<double>&);
+template void StarSum<double>::apply(std::span<const std::span<const double>>,
+                                     const Results<double>&);
 
 }  // namespace sbx::spectral::fft

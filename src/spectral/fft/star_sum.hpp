@@ -24,7 +24,9 @@ class StarSum {
 
   /// Whether the coming use gets noise. The same on every rank.
   [[nodiscard]] bool wanted() const { return star_.value().wanted(); }
-  void apply(std::span<const std::span<const R>> in, const Results<R>& results);
+  /// `T` is `R` or `float`.
+  template <class T>
+  void apply(std::span<const std::span<const T>> in, const Results<R>& results);
   /// Frees the large arrays until the next `apply`.
   void rest() { arrays_.rest(); }
 

@@ -44,9 +44,10 @@ bool may_be_flips(const LoneValue& one, const LoneValue& other) {
 Origin origin_by_probe(const LoneValue& suspect, const LoneValue& probed) {
   if (probed.step != suspect.step || probed.mended == 0) return Origin::solver;
   const double response = (probed.mended / suspect.mended - 1) / kProbeShare;
-  // A value that is all round-off changes at random, and only a high bit makes a jump of it.
-  const bool is_from_noise = !(std::abs(probed.after / probed.mended) < 0x1p32);
-  const bool follows = is_from_noise ? std::abs(response) > 0.5 : std::abs(response - 1) < 0.25;
+  // A value that is forced grows less, and one that is all round-off changes at random. But so
+  // large a release would not respond at all.
+  const bool is_vast = !(std::abs(probed.after / probed.mended) < 0x1p32);
+  const bool follows = is_vast ? std::abs(response) > 0.002 : std::abs(response - 1) < 0.25;
   return follows ? Origin::flip : Origin::solver;
 }
 

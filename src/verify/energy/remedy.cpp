@@ -210,6 +210,20 @@ const Sighting* probe_due(std::span<const Sighting> earlier, std::int64_t step) 
   return unanswered > 0 ? suspect : nullptr;
 }
 
+bool are_faint_jumps_usual(std::span<const Sighting> earlier, double size) {
+  int unlike = 0;
+  for (std::size_t i = 0; i < earlier.size(); ++i) {
+    const Sighting& jump = earlier[i];
+    const auto is_like = [&](const Sighting& then) {
+      return overlap(then, jump) && is_same(then, jump, Fidelity::lossy);
+    };
+    if (jump.cause == Setback::kEnergy && std::abs(jump.size) < size &&
+        std::ranges::none_of(earlier.first(i), is_like))
+      ++unlike;
+  }
+  return unlike >= kMostTries;
+}
+
 Setback own_jump(const Setback& jump, double peak_energy) {
   const double size = std::abs(jump.size);
   return {Setback::kUnbalanced, jump.first_step, jump.last_step,

@@ -56,6 +56,10 @@ bool needs_probe(const Situation& situation, const Sighting& now);
 /// The sighting whose probe is due in this step, or null.
 const Sighting* probe_due(std::span<const Sighting> earlier, std::int64_t step);
 
+/// Whether three unlike jumps under this size have been seen. A solver's own random ones would
+/// else send it back for ever.
+bool are_faint_jumps_usual(std::span<const Sighting> earlier, double size);
+
 /// What to record of a jump that is adopted.
 Setback own_jump(const Setback& jump, double peak_energy);
 /// Whether that record excuses a later `jump`.

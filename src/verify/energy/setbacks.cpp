@@ -147,6 +147,8 @@ std::vector<Sighting> SetbackNotes::read() {
     const auto found = by_start.find(kStart.get(words[0]));
     if (found == by_start.end()) continue;
     Sighting& sighting = all[found->second];
+    // A probe leaves a note before its step, and its answer after.
+    if (sighting.lone.origin == Origin::flip) continue;
     sighting.lone = {.step = sighting.first_step + kStepAfterFirst.get(words[0]),
                      .place = std::bit_cast<std::uint64_t>(words[1]),
                      .before = std::bit_cast<double>(words[2]),

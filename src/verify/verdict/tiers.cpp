@@ -461,9 +461,21 @@ bool Tiers::has_no_driven_mode(std::int64_t most_steps, double energy) {
 
   // A twin would take more.
   std::int64_t steps_left = std::max(run_.steps, kMostSamples * period_);
-  for (std::int64_t length = period_;;) {
+  const auto least_scatter_of = [&](double steps) {
+    return a_step * steps * std::min(steps / swing, 1.0);
+  };
+  // Draws that are too short for the round-off of the real state's balance would be wasted.
+  constexpr double kAimedVariance = 0.025;
+  const auto foreseen_share = [&](double steps) {
+    return base::square(size * size * real_scatter_ / least_scatter_of(steps)) * steps;
+  };
+  std::int64_t length = period_;
+  while (foreseen_share(static_cast<double>(length)) > kAimedVariance &&
+         2 * kMostSamples * (length + period_) <= steps_left)
+    length += period_;
+  while (true) {
     const auto steps = static_cast<double>(length);
-    const double least_scatter = a_step * steps * std::min(steps / swing, 1.0);
+    const double least_scatter = least_scatter_of(steps);
     std::vector<double> gains;
     double share = 0;
     while (std::ssize(gains) < kMostSamples && share <= kMostVariance) {

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/square.hpp"
+#include "comm/deferral.hpp"
 #include "verify/checks.hpp"
 #include "verify/local_signature.hpp"
 
@@ -204,12 +205,15 @@ void in_place_of_the_state(const Subject& subject, const StateCopy& initial, con
 // All states at rest have one digest, on any boxes.
 void Checks::note_initial_state() {
   State& state = *subject_.state;
-  record_.identity.initial = state.sketch();
   const auto memories = state.memories();
   const std::uint64_t own = std::ranges::all_of(memories, is_zero)
                                 ? 0
                                 : scramble(digest_of_own_boxes(state) ^ state.digest());
-  start_digest_ = subject_.comm->all_reduce(own, MPI_SUM);
+  comm::deferring(*subject_.comm, [&] {
+    comm::reduce_soon(*subject_.comm, std::vector{own}, MPI_SUM,
+                      [this](auto& all) { start_digest_ = all[0]; });
+    record_.identity.initial = state.sketch();
+  });
 }
 
 std::string Checks::compare_initial_tiles(const Identity& stored) {

@@ -28,6 +28,14 @@ TEST_F(CheckpointerTest, RefusesBoxesThatOverlap) {
   EXPECT_THAT([&] { client.restore(); }, ThrowsMessage<Error>(HasSubstr("ranks 0 and 1 overlap")));
 }
 
+TEST_F(CheckpointerTest, RefusesBoxesThatOverlapThoughEachPlaneHasItsShareOfNodes) {
+  std::vector<double> values(2);
+  Client client(MPI_COMM_WORLD, options_);
+  const Box box{{client.rank % 2, client.rank % 2, 0}, {1, 1, 2}};
+  client.checkpointer.protect(Field<double>{"diagonal", values, {2, 2, 2}, box});
+  EXPECT_THAT([&] { client.restore(); }, ThrowsMessage<Error>(HasSubstr("ranks 0 and 2 overlap")));
+}
+
 TEST_F(CheckpointerTest, ShotsWithAFolderEachHaveAStoreEachUnderALauncher) {
   const fs::path stores = folder_ / "stores";
   const ScopedStore store(stores / std::to_string(world_.rank()));

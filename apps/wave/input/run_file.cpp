@@ -142,6 +142,24 @@ bool has_note(const std::string& start) {
                              [&](const std::string& note) { return note.starts_with(start); });
 }
 
+struct Search {
+  bool is_scripts = false;  ///< Within one start, only a script gives the command again.
+  int holder = -1;          ///< A rank that has a copy.
+};
+
+/// Of all ranks' copies. `head` begins one that this start wrote. It also compares the overrides.
+Search search(const Team& team, const std::string& copy, const std::string& head,
+              const std::string& command, const std::string& overrides) {
+  const bool has_finished = copy == kFinished || has_note(note_of(command, kFinished));
+  // A double holds 53 bits.
+  const auto given = static_cast<double>(XXH3_64bits(overrides.data(), overrides.size()) >> 11);
+  std::array most{has_finished || copy.starts_with(head) ? 1.0 : 0.0,
+                  copy.empty() ? -1.0 : team.rank(), given, -given};
+  team.max_each(most);
+  if (most[2] != -most[3]) require_same_overrides(team, overrides);
+  return {most[0] > 0, static_cast<int>(most[1])};
+}
+
 /// Spares may find no copy. Then the files that they have read must be the job's.
 void hold_to_first_files(const JobInputs& inputs) {
   const auto note = note_of(inputs.command, inputs.files);
@@ -171,27 +189,15 @@ RunFile::RunFile(const Team& team, const fs::path& path, const fs::path& out,
     if (team.is_root()) shared_copy_ = out / kSharedCopy;
   }
   auto copy = read_copy(in_job(own_copy_).get());
-  // Within one start, only a script gives the command again.
   const auto head = fmt::format("{}\n{}\n", command, variable("SBX_JOB_START"));
-  const auto look = [&] {
-    const bool has_finished = copy == kFinished || has_note(note_of(command, kFinished));
-    // A double holds 53 bits.
-    const auto given =
-        static_cast<double>(XXH3_64bits(assignments.data(), assignments.size()) >> 11);
-    std::array most{has_finished || copy.starts_with(head) ? 1.0 : 0.0,
-                    copy.empty() ? -1.0 : team.rank(), given, -given};
-    team.max_each(most);
-    if (most[2] != -most[3]) require_same_overrides(team, assignments);
-    return std::pair(most[0] > 0, static_cast<int>(most[1]));
-  };
-  auto found = look();
-  if (found.second < 0) {
+  Search found = search(team, copy, head, command, assignments);
+  if (found.holder < 0) {
     copy = read_copy(shared_copy_);
     if (!copy.starts_with(command)) copy.clear();
-    found = look();
+    found = search(team, copy, head, command, assignments);
   }
-  const bool is_scripts = found.first;
-  int holder = is_scripts ? -1 : found.second;
+  const bool is_scripts = found.is_scripts;
+  int holder = is_scripts ? -1 : found.holder;
 
   std::string packed;
   std::vector<std::string> files;

@@ -45,6 +45,18 @@ std::string surplus(const std::vector<Item>& one, const std::vector<Item>& other
 
 std::uint64_t digest_of(const std::vector<Item>& items) { return base::checksum(to_bytes(items)); }
 
+/// The sum over a box's nodes of a random weight, which is a product of one for each axis.
+std::uint64_t weight_of(const Box& box) {
+  std::uint64_t product = 1;
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    const auto up_to = [&](std::int64_t end) {
+      return base::checksum(std::as_bytes(std::span(&end, 1)), axis);
+    };
+    product *= up_to(box.origin[axis] + box.extent[axis]) - up_to(box.origin[axis]);
+  }
+  return product;
+}
+
 std::vector<Item> compare_with_first(const comm::Communicator& comm,
                                      const std::vector<Item>& mine) {
   Buffer bytes = to_bytes(mine);
@@ -75,17 +87,23 @@ void require_same_items_soon(const comm::Communicator& comm, const std::vector<I
 
 void require_no_overlap(const comm::Communicator& comm, const Wants& wants) {
   std::string complaint;
-  // Gathering boxes takes time by the number of ranks, and most arrays have those of the last.
+  // Gathering boxes takes time by the number of ranks. Most arrays have those of the last, and most
+  // boxes fill their grid just once, which the sum of their weights shows.
   std::vector<int> are_new(wants.items.size());
+  std::vector<std::uint64_t> weights(are_new.size());
   Box last{};
   for (std::size_t i = 0; i < are_new.size(); ++i) {
     if (wants.items[i].kind == ItemKind::bytes) continue;
     are_new[i] = wants.boxes[i] != last ? 1 : 0;
     last = wants.boxes[i];
+    weights[i] = weight_of(last);
   }
-  comm.start_all_reduce(std::span(are_new), MPI_MAX).wait();
+  comm::Reduction::together({comm.start_all_reduce(std::span(are_new), MPI_MAX),
+                             comm.start_all_reduce(std::span(weights), MPI_SUM)});
+  bool has_gathered = false;
   for (std::size_t i = 0; i < are_new.size(); ++i) {
-    if (are_new[i] == 0) continue;
+    if (are_new[i] == 0 || weights[i] == weight_of({{}, wants.items[i].grid})) continue;
+    has_gathered = true;
     const Box mine = wants.boxes[i];
     const auto boxes = comm.all_gather(mine);
     for (int other = 0; other < comm.rank() && complaint.empty(); ++other) {
@@ -94,7 +112,7 @@ void require_no_overlap(const comm::Communicator& comm, const Wants& wants) {
                               wants.items[i].name, other, comm.rank());
     }
   }
-  comm::refuse_soon(comm, complaint);
+  if (has_gathered) comm::refuse_soon(comm, complaint);
 }
 
 std::string note_use(const Roots& roots) {

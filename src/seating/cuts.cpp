@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
 
 namespace sbx::seating {
 namespace {
@@ -84,20 +85,27 @@ std::optional<Cuts> cuts_of(const Index3& grid, std::span<const Box> boxes,
 std::vector<Box> recut(std::span<const Box> boxes, std::span<const int> machine_of_rank,
                        const Cuts& from, const Cuts& to) {
   std::vector<Box> moved(boxes.begin(), boxes.end());
+  if (to == from) return moved;
   for (const int axis : {0, 1}) {
-    const auto old_starts = starts_of(from.thickness.at(axis));
+    // By machine. Its old thickness must not show in the new boxes, or their lines would bend.
+    std::vector<std::set<std::int64_t>> faces(from.place.size());
+    for (std::size_t rank = 0; rank < boxes.size(); ++rank) {
+      const auto& [origin, extent] = boxes[rank];
+      if (volume(extent) > 0)
+        faces[machine_of_rank[rank]].insert({origin[axis], origin[axis] + extent[axis]});
+    }
     const auto starts = starts_of(to.thickness.at(axis));
     for (std::size_t rank = 0; rank < boxes.size(); ++rank) {
-      if (volume(boxes[rank].extent) == 0) continue;
-      const int old_line = from.line(machine_of_rank[rank], axis);
-      const int line = to.line(machine_of_rank[rank], axis);
-      const auto stretched = [&](std::int64_t plane) {
-        return starts[line] + (plane - old_starts[old_line]) * to.thickness.at(axis)[line] /
-                                  from.thickness.at(axis)[old_line];
-      };
       const auto& [origin, extent] = boxes[rank];
-      moved[rank].origin[axis] = stretched(origin[axis]);
-      moved[rank].extent[axis] = stretched(origin[axis] + extent[axis]) - stretched(origin[axis]);
+      if (volume(extent) == 0) continue;
+      const auto& own = faces[machine_of_rank[rank]];
+      const int line = to.line(machine_of_rank[rank], axis);
+      const auto anew = [&](std::int64_t face) {
+        return starts[line] + std::distance(own.begin(), own.find(face)) *
+                                  to.thickness.at(axis)[line] / (std::ssize(own) - 1);
+      };
+      moved[rank].origin[axis] = anew(origin[axis]);
+      moved[rank].extent[axis] = anew(origin[axis] + extent[axis]) - anew(origin[axis]);
     }
   }
   return moved;

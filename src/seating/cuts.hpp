@@ -39,7 +39,7 @@ struct Cuts {
 std::optional<Cuts> cuts_of(const Index3& grid, std::span<const Box> boxes,
                             std::span<const int> machine_of_rank);
 
-/// Each machine's `boxes`, which have the cuts `from`, stretched over its block of `to`.
+/// Each machine's `boxes`, which have the cuts `from`, as even parts of its block of `to`.
 std::vector<Box> recut(std::span<const Box> boxes, std::span<const int> machine_of_rank,
                        const Cuts& from, const Cuts& to);
 

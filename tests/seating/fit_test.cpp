@@ -46,6 +46,19 @@ TEST(FittedBoxes, HoldEachNodeOnceAndKeepAMachineInOneBlock) {
   EXPECT_EQ(recut(boxes, machines, even, even), boxes);
 }
 
+// Else a machine's ranks cannot act as one block.
+TEST(FittedBoxes, LieInStraightRowsAndColumns) {
+  const auto [boxes, machines] = four_ranks_a_machine();
+  const Cuts even = cuts_of(kGrid, boxes, machines).value_or(Cuts{});
+  std::vector<int> ranks(boxes.size());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  for (unsigned seed = 0; seed < 30; ++seed) {
+    std::mt19937 random(seed);
+    const Cuts cuts = fit(even, unequal_machines(random, 15, seed / 20.0));
+    EXPECT_TRUE(cuts_of(kGrid, recut(boxes, machines, even, cuts), ranks)) << seed;
+  }
+}
+
 // As 4,096 ranks on 480 machines have.
 TEST(FittedBoxes, LeaveARankWithNoBoxAsItIs) {
   auto [boxes, machines] = four_ranks_a_machine();

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/environment.hpp"
+#include "comm/tree.hpp"
 #include "pulse/job_files.hpp"
 #include "pulse/page.hpp"
 
@@ -56,6 +57,26 @@ class Memo {
   std::uint64_t key_;
 };
 
+/// Rank 0's `bytes` have this `checksum`. A rank with others gets them from its parent in the tree,
+/// so that megabytes travel only to a spare. Returns whether this rank's were replaced.
+bool hand_down(const Communicator& comm, Bytes& bytes, std::uint64_t checksum) {
+  constexpr int kTag = 254;
+  const bool lacks = base::checksum(bytes) != checksum;
+  if (const auto parent = comm.tree().parent()) {
+    // The wish is the message's length, which cannot be damaged.
+    const Bytes wish(lacks ? 1 : 0);
+    comm.send(wish, *parent, kTag).wait();
+    if (lacks) bytes = comm.receive_all<std::byte>(*parent, kTag).second;
+  }
+  if (lacks && base::checksum(bytes) != checksum)
+    throw Error(Exit::halted, "a message was damaged on its way; check the network");
+  for (const int child : comm.tree().children()) {
+    if (!comm.receive_all<std::byte>(child, kTag).second.empty())
+      comm.send(bytes, child, kTag).wait();
+  }
+  return lacks;
+}
+
 }  // namespace
 
 Bytes recall_or_take(const Communicator& comm, std::string_view topic, std::uint64_t digest,
@@ -65,22 +86,24 @@ Bytes recall_or_take(const Communicator& comm, std::string_view topic, std::uint
   comm.start_all_reduce(std::span<std::uint64_t>(sums), MPI_SUM).wait();
   const auto [key, with_files, refusing] = sums;
   const Memo memo(topic, key);
-  const std::optional<Bytes> own = memo.read();
-  const bool may_ask = with_files > 0 && refusing == 0;
-  Bytes bytes = own.value_or(Bytes());
-  // Rank 0 has it unless it is on a spare.
-  if (may_ask) comm.broadcast(bytes, 0);
-  if (!may_ask || bytes.empty()) {
-    const int holder =
-        may_ask ? comm.all_reduce(own ? comm.rank() : comm.size(), MPI_MIN) : comm.size();
-    if (holder == comm.size()) {
-      memo.write(bytes = take());
+  std::optional<Bytes> own;
+  int holder = comm.size();
+  if (with_files > 0 && refusing == 0) {
+    own = memo.read();
+    // Rank 0 has it unless it is on a spare.
+    std::vector<std::uint64_t> checksum;
+    if (own) checksum = {base::checksum(*own)};
+    comm.broadcast(checksum, 0);
+    if (!checksum.empty()) {
+      Bytes bytes = std::move(own).value_or(Bytes());
+      if (hand_down(comm, bytes, checksum[0])) memo.write(bytes);
       return bytes;
     }
-    bytes = own.value_or(Bytes());
-    comm.broadcast(bytes, holder);
+    holder = comm.all_reduce(own ? comm.rank() : comm.size(), MPI_MIN);
   }
-  if (!own) memo.write(bytes);
+  Bytes bytes = holder < comm.size() ? std::move(own).value_or(Bytes()) : take();
+  if (holder < comm.size()) comm.broadcast(bytes, holder);
+  memo.write(bytes);
   return bytes;
 }
 

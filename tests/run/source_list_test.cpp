@@ -27,7 +27,7 @@ class Spring : public Pond<float> {
       ++lists;
       EXPECT_EQ(total(static_cast<double>(n)), static_cast<double>(3 * n));
       const double wavelet = ricker(n, 40, 8) + ricker(n, 2000, 8);
-      std::vector amplitudes{wavelet, -wavelet, 1e-3 * ricker(n, 700, 2)};
+      std::vector amplitudes{wavelet, -wavelet, 1e-3 * ricker(n, 700, 2), 0.0};
       if (edit) edit(n, amplitudes);
       return amplitudes;
     };
@@ -36,6 +36,7 @@ class Spring : public Pond<float> {
       v += static_cast<float>(amplitudes[0]) * bump(3, 3);
       v += static_cast<float>(amplitudes[1]) * bump(8, 7);
       v += static_cast<float>(faint_gain * amplitudes[2]) * bump(faint_x, 9);
+      v += static_cast<float>(amplitudes[3]) * bump(1, 10);
     };
     solver.before_steps = [this](std::int64_t done) {
       first_step = last_output = done;
@@ -74,7 +75,13 @@ class SourceList : public testing::Test {
     options.checkpoint.fingerprint = "spring";
     return options;
   }
-  void SetUp() override { EXPECT_EQ(Spring(next_start()).run_to(1200), "stopped"); }
+  void SetUp() override {
+    Spring spring(next_start());
+    EXPECT_EQ(spring.run_to(1200), "stopped");
+    stored_steps = spring.last_output;
+  }
+
+  std::int64_t stored_steps = 0;
 
  private:
   Folder folder_;
@@ -131,11 +138,15 @@ TEST_F(SourceList, NoStepIsTakenWhoseAmplitudesARankHasWrong) {
   }
 }
 
+// Nor does a body hide the edit by turning a spent source off.
 TEST_F(SourceList, ARunDoesNotEndWithOneEditedStoredStepAndKeepsItsStore) {
-  {
+  for (const char* words : {"The next start will tell", "not these at step 777"}) {
     Spring spring(next_start());
-    spring.edit = [](std::int64_t n, auto& amplitudes) { amplitudes[0] += n == 777 ? 0.01 : 0; };
-    EXPECT_THAT(spring.run_to(kSteps), HasSubstr("not these at step 777"));
+    spring.edit = [&](std::int64_t n, auto& amplitudes) {
+      if (n == 777) amplitudes[0] += 0.01;
+      if (spring.last_output > 2350 && n < 300) amplitudes[1] = 0;
+    };
+    EXPECT_THAT(spring.run_to(kSteps), HasSubstr(words));
   }
   Spring spring(next_start());
   EXPECT_EQ(spring.run_to(kSteps), "");
@@ -165,12 +176,46 @@ TEST_F(SourceList, ALaterStepTakesNewAmplitudesOnlyIfAllStoredOnesAreTheSame) {
   }
 }
 
-TEST_F(SourceList, SourcesThatTheBodyTurnsOffAreNoEdit) {
-  Spring spring(next_start());
-  spring.edit = [&](std::int64_t /*n*/, auto& amplitudes) {
-    if (spring.last_output > 1900) amplitudes = {0, 0, 0};
+// The first edit shows at the restart, and the second only among its steps. That one fires a
+// source which the store knows as silent.
+TEST_F(SourceList, TheStoreLearnsOfAmplitudesThatARestartHasTakenUp) {
+  const auto start = [this](int edits, std::int64_t last) {
+    Spring spring(next_start());
+    spring.edit = [=, this](std::int64_t n, auto& amplitudes) {
+      if (edits > 0 && n > stored_steps && n < stored_steps + 20) amplitudes[0] += 0.01;
+      if (edits > 1 && n > 1800 && n < 2100) amplitudes[3] += 0.01 * edits;
+    };
+    return spring.run_to(last);
   };
-  EXPECT_EQ(spring.run_to(kSteps), "");
+  for (const int edits : {1, 2}) {
+    const std::int64_t last = edits == 1 ? 1400 : 2200;
+    EXPECT_EQ(start(edits, last), "stopped");
+    EXPECT_EQ(start(edits, last + 50), "stopped");
+    EXPECT_THAT(start(edits - 1, kSteps), HasSubstr("its sources were not these"));
+  }
+  EXPECT_THAT(start(3, kSteps), HasSubstr("its sources were not these"));
+  // A user's resume.
+  unsetenv("SBX_JOB");  // NOLINT(concurrency-mt-unsafe): no run is open.
+  EXPECT_EQ(start(2, kSteps), "");
+}
+
+TEST_F(SourceList, SourcesThatTheBodyTurnsOffAreNoEditAndNoStepIsTakenAgain) {
+  const auto with_mute = [](Spring& spring) {
+    spring.edit = [&spring](std::int64_t /*n*/, auto& amplitudes) {
+      if (spring.last_output > 1900) amplitudes = {0, 0, 0, 0};
+    };
+    return spring.run_to(kSteps);
+  };
+  {
+    Spring spring(next_start());
+    EXPECT_THAT(with_mute(spring), HasSubstr("The next start will tell"));
+  }
+  Spring spring(next_start());
+  EXPECT_EQ(with_mute(spring), "");
+  EXPECT_EQ(spring.first_step, kSteps);
+  Spring whole(exact_for(kSteps));
+  EXPECT_EQ(with_mute(whole), "");
+  EXPECT_TRUE((spring.u == whole.u).min());
 }
 
 TEST_F(SourceList, AStopInTheLastListIsHeardAndLosesNoStep) {

@@ -30,7 +30,14 @@ The onsets of a batch are numbered. For each bit of the numbers, those with the 
 Any other node spells out its onset's number, and has the value which that onset gives it alone. The test is for exact zeros, so it has no threshold. 5,000 onsets take 26 steps.
 A batch with a shared node, or over 2^17 nonzero values on a rank, is split in four by every fourth onset. One of 32 or fewer is fired one by one.
 
-Where all sources share nodes, as when they pass through a transform, that is 0.7's step for each onset, and about 2 more for each split. No fewer can do. With fewer firings than onsets, some mixture of them is in no stored sum.
+Where all sources share nodes, as when they pass through a transform, that is 0.7's step for each onset, and about 2 more for each split. `sbx-wave` with 1,600 sources on a plane, in 400 onsets, took these test steps:
+
+| `positions` | 0.7 | With groups | Now |
+| --- | --- | --- | --- |
+| `nearest` | 527 | 151 | 276 |
+| `exact`, whose stencils overlap | 526 | 209 | 541 |
+
+Batches that were chosen by the sources' places could do better for stencils. Where all share their nodes, no fewer steps can do. With fewer firings than onsets, some mixture of them is in no stored sum.
 A sum that mixes a past onset with a later one cannot tell an edit of the one from an edit of the other.
 
 Groups remain only for the tiles of wide onsets: at most 32 of successive onsets. A group whose sources differ in strength is fired again with all equal. If a later onset's own sum shows an edit, its group's tiles are not read.

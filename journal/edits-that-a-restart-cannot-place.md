@@ -13,7 +13,7 @@ A module that came after `import sbx` was read when the first run was made, so a
 | A finder in `sys.meta_path` | Not built. It misses `spec_from_file_location`, and is also called for modules that are never run |
 | **An audit hook, for `exec` and for the import of a library** | Chosen. It reads each of the program's own files once more, and no installed one |
 
-Python calls the hook for every audited event, such as `id` or `open`. It cannot be removed. The script and the modules before `import sbx` are still read at that import, and installed packages at the first save.
+Python calls the hook for every audited event, such as `id` or `open`, which took `id` from 50 to 295 ns. It cannot be removed. The script and the modules before `import sbx` are still read at that import, and installed packages at the first save.
 
 ## What a module means
 
@@ -30,7 +30,10 @@ A job with a random scratch run would start over for ever, so the fourth such re
 ## All earlier runs are left out
 
 A survey that skips its finished shots opens none of them, and neither does a program whose only earlier run was dropped. The restart took any earlier run of equal length for a skipped shot.
-It now also needs the same names of protected items, which the record notes in one flag.
 
-That is still a guess, and `only_shot_with_the_same_items_is_dropped` shows what it misses. No test can do better, since the two programs then make the same calls and differ only in what a callback reads from memory.
-To start over in both is exact, and needs only that flag ignored. It would cost each shot of such a survey the steps before its first restart, unless it calls `independent`, and `restart_drops_the_steps_after_a_skipped_shot` forbids that.
+| Option | Outcome |
+| --- | --- |
+| A skipped shot must have the same protected items too | Built first. Both testers' scripts passed, but it is still a guess: with an image in the dropped run too, the result was 6.8% off the old one and 6.7% off the new |
+| **Start over in both** | Chosen. The two programs make the same calls, and differ only in what a callback reads from memory, so no test can tell them apart |
+
+That costs a shot with a sum the steps before its first restart, once: the new pass lists no earlier run. `restart_drops_the_steps_after_a_skipped_shot` takes 40 steps in place of 20. A survey that calls `independent` loses nothing.

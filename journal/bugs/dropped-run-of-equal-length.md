@@ -6,6 +6,6 @@ Scripts: `only_shot_of_equal_length_is_dropped`, found by a model tester.
 
 **Cause.** Any earlier run of equal length counted as a shot of the same survey.
 
-**Fix.** [It must have the same items too.](../edits-that-a-restart-cannot-place.md#all-earlier-runs-are-left-out) `only_shot_with_the_same_items_is_dropped` is still open.
+**Fix.** [The run starts over, unless it is independent.](../edits-that-a-restart-cannot-place.md#all-earlier-runs-are-left-out) That opens `restart_drops_the_steps_after_a_skipped_shot` again, which loses only time.
 
-**Test.** `test_only_a_survey_that_skips_its_shots_keeps_the_steps`.
+**Test.** `test_only_an_independent_shot_keeps_its_steps_if_the_others_are_skipped`.

@@ -64,8 +64,6 @@ struct UpstreamRecord {
   /// The rest are in a later section.
   std::optional<std::vector<KeptValues>> arrays{};  ///< That were read. None before 0.8.
   std::uint64_t old_pass_id = 0;                    ///< What 0.6 called this run's own pass, or 0.
-  /// An earlier run had the same items and steps, as the shots of a survey do.
-  bool follows_its_like = false;
   /// How often a restart has started over since an earlier run had taken the place of another.
   std::int64_t swaps = 0;
   static auto fields(auto& s) {

@@ -129,22 +129,11 @@ run::UpstreamRun Run::Impl::as_upstream() {
           .trait = trait_of(checks_.record(), checkpoint::fingerprint_of(options_.checkpoint))};
 }
 
-std::uint64_t Run::Impl::kind_of_run() {
-  std::uint64_t kind = run::scramble(last_step_);
-  const auto add = [&](const std::string& name) {
-    kind += base::checksum(std::as_bytes(std::span(name)));
-  };
-  for (std::size_t array = 0; array < state_.size(); ++array) add(state_[array].item);
-  for (const run::ClientData& item : bytes_) add(item.name);
-  return kind;
-}
-
 run::EndedRun Run::Impl::as_ended() {
   run::EndedRun own{.run = as_upstream(),
                     .folder = upstream_.folder(),
                     .saves = saves(),
-                    .is_resumed = first_step_ > 0,
-                    .kind = kind_of_run()};
+                    .is_resumed = first_step_ > 0};
   own.format = steps_done() > 0 ? accounts_.totals().leeway.stepped_format : run::kRecordFormat;
   const run::Pass& pass = own.run.result.pass;
   own.old_pass_id = upstream_.old_pass_id();

@@ -161,9 +161,9 @@ std::string Run::Impl::decide_restart(const checkpoint::Restored& restored,
   hear_words(comm_, is_independent_, now);
   const bool has_new_word = now.is_independent && !is_independent_;
   is_independent_ = now.is_independent;
-  upstream_.begin(
-      open_.run(), kind_of_run(),
-      stored ? stored->upstream : run::UpstreamRecord{.unlisted_format = leeway.stepped_format});
+  upstream_.begin(open_.run(), stored
+                                   ? stored->upstream
+                                   : run::UpstreamRecord{.unlisted_format = leeway.stepped_format});
   resumed_.stored = {
       .steps = steps_done(),
       .has_ended = resumed_.was_finished || resumed_.is_extended || resumed_.has_branched,

@@ -117,9 +117,8 @@ Upstream::Upstream(const comm::Communicator& comm, const std::filesystem::path& 
 
 Upstream::~Upstream() { Process()->unfinished.erase(this); }
 
-void Upstream::begin(std::uint64_t store, std::uint64_t kind, UpstreamRecord stored) {
+void Upstream::begin(std::uint64_t store, UpstreamRecord stored) {
   store_ = store;
-  kind_ = kind;
   listed_ = std::move(stored);
   gather(false);
   name_runs_of_0_6();
@@ -272,13 +271,13 @@ UpstreamChange Upstream::find_edits(bool has_steps_left) {
     change.has_added_run = false;
     return change;
   }
-  // A survey that skips its finished shots opens none, and they are like this one.
+  // A finished run that was read may be skipped. An unread one may as well have been dropped.
   const auto is_unread = [](const UpstreamRun& old) { return !old.is_read && old.store != 0; };
   const auto is_open = [&](const UpstreamRun& old) {
     return is_unread(old) && index.successor_of(old) != nullptr;
   };
-  change.has_left_out_run &= std::ranges::any_of(listed_.runs, is_open) ||
-                             (std::ranges::any_of(listed, is_unread) && !listed_.follows_its_like);
+  change.has_left_out_run &=
+      std::ranges::any_of(listed_.runs, is_open) || std::ranges::any_of(listed, is_unread);
   if (!change.has_other_ranks && !is_on_worker_) compare_unsaved_steps(change);
   return change;
 }
@@ -345,7 +344,6 @@ void Upstream::adopt(bool waives) {
   }
   for (const EndedRun& now : present_) runs.emplace_back(now.run).is_read = read.contains(&now);
   listed_.runs = std::move(runs);
-  listed_.follows_its_like |= std::ranges::count(present_, kind_, &EndedRun::kind) > 0;
   listed_.job_ranks = comm::job_size();
 }
 

@@ -30,10 +30,8 @@ struct EndedRun {
   bool is_resumed = false;        ///< An earlier start had saved it.
   std::uint64_t old_pass_id = 0;  ///< See `UpstreamRecord`.
   std::vector<LateArray> arrays{};
-  std::uint64_t kind = 0;  ///< A digest of its items' names and its last step.
   static auto fields(auto& s) {
-    return std::tie(s.run, s.folder, s.format, s.saves, s.is_resumed, s.old_pass_id, s.arrays,
-                    s.kind);
+    return std::tie(s.run, s.folder, s.format, s.saves, s.is_resumed, s.old_pass_id, s.arrays);
   }
 };
 
@@ -58,8 +56,7 @@ class Upstream {
   void note_call() { thread_ = std::this_thread::get_id(); }
 
   /// After the restore of the run in this `store`: finds this start's earlier runs. Collective.
-  /// See `EndedRun::kind`.
-  void begin(std::uint64_t store, std::uint64_t kind, UpstreamRecord stored);
+  void begin(std::uint64_t store, UpstreamRecord stored);
   /// Adds those that have ended since, and returns whether there are any. Collective.
   bool find_late();
   [[nodiscard]] UpstreamChange compare() const { return compare(listed_.runs, present_); }
@@ -105,7 +102,6 @@ class Upstream {
   const comm::Communicator* comm_;
   std::string folder_;
   std::uint64_t store_ = 0;
-  std::uint64_t kind_ = 0;
   UpstreamRecord listed_;
   std::vector<EndedRun> present_;
   std::vector<UpstreamRun> read_;  ///< In this start, as are the next two.

@@ -69,19 +69,20 @@ def test_a_job_whose_restarts_all_start_over_is_refused(tmp_path: Path) -> None:
                64 if number == 5 else 0)
 
 
-@pytest.mark.parametrize("is_survey", [True, False])
-def test_only_a_survey_that_skips_its_shots_keeps_the_steps(is_survey: bool,
-                                                            tmp_path: Path) -> None:
-    """A survey's runs have the same items and steps."""
+@pytest.mark.parametrize("is_declared", [True, False])
+def test_only_an_independent_shot_keeps_its_steps_if_the_others_are_skipped(
+        is_declared: bool, tmp_path: Path) -> None:
+    """All runs have the same items and steps, as in a survey."""
     program = STAGES.replace('("a", 2, 1.0), ("b", 2, 2.0)', '("a", 20, 1.0), ("b", 20, 2.0)')
-    if is_survey:
-        program = program.replace('run.protect_field("u", u, *where)', (
-            'run.protect_field("v", u, *where); run.protect_image("image", image, *where)'))
+    program = program.replace('run.protect_field("u", u, *where)', (
+        'run.protect_field("v", u, *where); run.protect_image("image", image, *where)'))
+    if is_declared:
+        program = program.replace("return run\n", "run.independent(); return run\n")
     command = [PYTHON, "-c", PRELUDE + program, str(tmp_path), "tested"]
     mpirun(command, [2])
     with declared(SHOTS="()"):
         said = mpirun(command, [2]).stdout.split()
-    assert said[1] == "False" if is_survey else said == ["0.0", "True"]
+    assert said[1] == "False" if is_declared else said == ["0.0", "True"]
 
 
 def test_shots_whose_checkpoints_are_off_count_by_their_steps(tmp_path: Path) -> None:

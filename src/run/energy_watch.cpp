@@ -81,7 +81,12 @@ bool Run::Impl::watch_wants_energy(std::int64_t step) const {
 // A sum needs no earlier readings.
 Bytes Run::Impl::watch_item() {
   const std::function save = [this] {
-    if (comm_.rank() != 0 || !is_energy_watched() || is_summed()) return std::vector<std::byte>();
+    if (comm_.rank() != 0 || !is_energy_watched()) return std::vector<std::byte>();
+    if (is_summed()) {
+      const bool keeps_errors = watch_.sums.keeps_errors.value_or(false);
+      return run::WatchMemory{.summed_steps = keeps_errors ? watch_.sums.lengths[0].value_or(0) : 0}
+          .write();
+    }
     return run::WatchMemory{watch_.test.memory(),
                             own_energy_ ? own_energy_->course() : run::Course{},
                             watch_.unread_change}
@@ -96,9 +101,9 @@ Bytes Run::Impl::watch_item() {
 void Run::Impl::begin_watch() {
   if (stores_ && steps_done() > 0) comm_.broadcast(watch_.restored, 0);
   const auto restored = std::exchange(watch_.restored, {});
-  const auto memory = restored.empty() || steps_done() == 0 || is_summed()
-                          ? run::WatchMemory{}
-                          : run::WatchMemory::read(restored);
+  const auto stored =
+      restored.empty() || steps_done() == 0 ? run::WatchMemory{} : run::WatchMemory::read(restored);
+  const auto memory = is_summed() ? run::WatchMemory{} : stored;
   watch_.test = {memory.jumps, steps_done(), watch_.is_restored_alike ? 0 : kMostChangeByRestore};
   watch_.readings.clear();
   watch_.readings.follow(steps_done(), memory.jumps.energy);
@@ -106,6 +111,8 @@ void Run::Impl::begin_watch() {
   watch_.shapes = {};
   watch_.sum.reset();
   watch_.sums = {};
+  if (const auto steps = stored.summed_steps; steps > 0 && checks_.is_same_solver())
+    watch_.sums = {.keeps_errors = true, .lengths = {steps, steps}};
   watch_.replayed_steps = 0;
   watch_.first_step = watch_.saved_step = steps_done();
   if (own_energy_) own_energy_->follow(memory.course);

@@ -42,10 +42,9 @@ bool Checks::stored_prices_hold(Recorder* recorder) {
                            Findings::of_all_steps(*steps_) == Findings::of_all_steps(now)));
   if (!hold) return false;
   const bool is_moved = has_moved();
-  const bool is_same_solver = own_restart_ && recognised_;
-  if (is_moved && !is_same_solver && record_.priced_groups != lossy_groups()) return false;
+  if (is_moved && !is_same_solver() && record_.priced_groups != lossy_groups()) return false;
   // The same command sends the same bits, and does the same with what it receives.
-  if (!is_moved && is_same_solver && has_equal_energy_) return true;
+  if (!is_moved && is_same_solver() && has_equal_energy_) return true;
   with_trial([&](Trial& trial) {
     NoiseChecks noise(trial, record_.identity, now);
     hold = is_moved ? noise.carry_over(recorder) : noise.prices_hold();

@@ -3,9 +3,11 @@
 
 #include <cmath>
 #include <random>
+#include <stdexcept>
 #include <utility>
 #include <vector>
 
+#include "job_starts.hpp"
 #include "pond.hpp"
 #include "run/access.hpp"
 #include "sbx/fft.hpp"
@@ -158,6 +160,38 @@ TEST(Strides, DamageIsSeenInASpongeOfOneLightCell) {
       if (done == step) tank.damage = std::exchange(left, 0);
     };
     EXPECT_EQ(tank.solve().steps_given_up > 0, step > 0) << step;
+  }
+}
+
+// The look for an absorber is the only step among the real ones that fires no source.
+TEST(Strides, ALaunchersRestartLooksForAnAbsorberOnlyIfThereWasOne) {
+  for (const float damping : {0.0F, 1e-6F}) {
+    const Folder folder;
+    JobStarts job;
+    for (const std::int64_t start : {0, 1}) {
+      job.next();
+      Options options = long_budget(&folder);
+      options.checkpoint.fingerprint = "one";
+      Tank tank(options, damping, true);
+      tank.give_net_input();
+      std::int64_t latest = 0;
+      int looks = 0;
+      tank.solver.advance = [&, own = tank.solver.advance](auto amplitudes) {
+        if (latest > 150 && latest < 220 && amplitudes[0] == 0) ++looks;
+        own(amplitudes);
+      };
+      tank.solver.after_step = [&](std::int64_t done) {
+        latest = done;
+        if (done % 50 == 0) tank.run.save_next();
+        if (start == 0 && done == 151) throw std::runtime_error("lost");
+      };
+      if (start == 0) {
+        EXPECT_THROW(tank.solve(), std::runtime_error);
+        continue;
+      }
+      EXPECT_EQ(tank.solve().steps_given_up, 0);
+      EXPECT_EQ(looks, damping > 0 ? 1 : 0);
+    }
   }
 }
 

@@ -29,7 +29,11 @@ struct WatchMemory {
   /// By how much the saved state's energy differs from the last reading, if that is known. A step
   /// may work out its report before the damage is done.
   double unread_change = HUGE_VAL;
-  static auto fields(auto& s) { return std::tie(s.jumps, s.course, s.unread_change); }
+  /// The steps in the last sum, if a test has shown that the solver keeps every error. Else 0.
+  std::int64_t summed_steps = 0;
+  static auto fields(auto& s) {
+    return std::tie(s.jumps, s.course, s.unread_change, s.summed_steps);
+  }
 
   [[nodiscard]] std::vector<std::byte> write() const;
   /// Throws `Exit::halted` if the bytes are malformed.

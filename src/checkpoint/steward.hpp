@@ -4,17 +4,12 @@
 #include <mpi.h>
 
 #include <filesystem>
-#include <functional>
 
 #include "store/format/stage.hpp"
 
 namespace sbx::checkpoint {
 
-class Session;
-
-/// Gives the other runs in the session's stores their copies and their archives back.
-void tend(Session& session, const std::function<bool()>& wants_stop);
-/// The same for all the runs in `SBX_STORE`, with none open.
+/// Gives all the runs in `SBX_STORE` their copies and their archives back, with none open.
 void tend_stores(MPI_Comm comm, ReadStage read_stage);
 
 /// See `sbx::assign_archives`.

@@ -83,6 +83,11 @@ class Placement {
   /// Whether one rack has all the holders or, with no racks, a row of under N/2 - 1 neighbours,
   /// though a copy on a machine that has not `failed` would end that.
   bool is_exposed(const std::vector<int>& holders, const std::set<int>& failed) const;
+  /// The same for racks alone. One failure can take such a piece, so it still lacks its second
+  /// copy.
+  bool is_in_one_rack(const std::vector<int>& holders, const std::set<int>& failed = {}) const {
+    return has_racks_ && is_exposed(holders, failed);
+  }
   /// The rule for every stored piece: it has its copies, and is not exposed.
   bool meets(int copies, const std::vector<int>& holders, const std::set<int>& failed = {}) const;
   /// The machine for a piece's next copy, whoever makes it. The seats of its group come first, then

@@ -26,6 +26,7 @@ Quota Quotas::of(const PieceSet& set) const {
   if (set.is_of_series()) return of(*manifest_->series_named(set.items[0].name));
   const int saved = manifest_->copies_of(set);
   int wanted = set.id == manifest_->state().id ? saved : with_extra(saved);
+  if (set.id != manifest_->state().id) wanted = std::max(wanted, copies_once_mended(set));
   if (set.id == manifest_->state().id && cover_ == Cover::nothing) {
     if (outlives_two(saved, manifest_->machines.size())) wanted = saved + 1;
     if (is_large_) wanted = std::max({saved, kGroupSize, copies_of_kept_sets(*manifest_)});
@@ -38,6 +39,14 @@ Quota Quotas::of(const SeriesIndex& series) const {
                           series.copies == kGroupSize - 1;
   const int wanted = series.has_own_copies ? series.copies : with_extra(series.copies);
   return {has_fourth ? kGroupSize : wanted, manifest_->least_copies_of(series)};
+}
+
+int Quotas::copies_once_mended(const PieceSet& kept) const {
+  std::size_t most = 0;
+  for (const PieceEntry& piece : std::ranges::find(manifest_->sets, kept.id, &PieceSet::id)->pieces)
+    most = std::max(most, piece.holders.size());
+  const Quota quota = Quota::of_kept(manifest_->copies_of(manifest_->state()), is_large_);
+  return std::min(static_cast<int>(most), quota.wanted);
 }
 
 int Quotas::with_extra(int saved) const {

@@ -56,6 +56,8 @@ class Quotas {
  private:
   /// For a kept set or a frame. One that has two copies was saved on full disks.
   int with_extra(int saved) const;
+  /// A save does not wait for a kept set's lost copies, so its fullest piece tells what is owed.
+  int copies_once_mended(const PieceSet& kept) const;
 
   const Manifest* manifest_;
   Cover cover_;

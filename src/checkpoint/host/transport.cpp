@@ -14,8 +14,8 @@ namespace {
 constexpr std::size_t kMostInFlight = 32;
 
 /// The flags in a packet's last byte.
-constexpr std::byte kBulk{1};
-constexpr std::byte kEndsMessage{2};
+constexpr std::byte kTraffic{3};
+constexpr std::byte kEndsMessage{4};
 
 /// Takes off the checksum that ends a control message. Bulk ones carry pieces, which have their own
 /// and can be fetched from another holder.
@@ -50,7 +50,7 @@ std::int64_t Transport::send_packet(Outgoing& outgoing, Traffic traffic) {
   Packet& packet = in_flight_.emplace_back();
   packet.bytes.reserve(count + 1);
   packet.bytes.assign(rest.begin(), rest.begin() + count);
-  packet.bytes.push_back((traffic == Traffic::bulk ? kBulk : std::byte{}) |
+  packet.bytes.push_back(static_cast<std::byte>(traffic) |
                          (count == std::ssize(rest) ? kEndsMessage : std::byte{}));
   packet.request = comm_->send(packet.bytes, outgoing.rank, kTag);
   return count;
@@ -59,7 +59,8 @@ std::int64_t Transport::send_packet(Outgoing& outgoing, Traffic traffic) {
 void Transport::send(int rank, Buffer message, Traffic traffic) {
   Outgoing outgoing{rank, std::move(message)};
   if (traffic == Traffic::bulk) return bulk_.push_back(std::move(outgoing));
-  base::ByteWriter(outgoing.message).put(base::checksum(outgoing.message));
+  if (traffic == Traffic::control)
+    base::ByteWriter(outgoing.message).put(base::checksum(outgoing.message));
   while (outgoing.sent < outgoing.message.size()) send_packet(outgoing, traffic);
 }
 
@@ -84,7 +85,7 @@ bool Transport::poll(const Receiver& receiver) {
     const int sender = incoming_.request.source();
     const auto packet = std::span(incoming_.bytes).first(incoming_.request.received_bytes());
     const std::byte flags = packet.back();
-    const std::pair key(sender, (flags & kBulk) == kBulk ? Traffic::bulk : Traffic::control);
+    const std::pair key(sender, static_cast<Traffic>(flags & kTraffic));
     Buffer& message = partial_[key];
     message.insert(message.end(), packet.begin(), packet.end() - 1);
     incoming_.request = comm_->receive(incoming_.bytes, MPI_ANY_SOURCE, kTag);

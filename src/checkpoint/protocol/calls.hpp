@@ -109,7 +109,7 @@ class Calls {
   template <class R>
   static Call make_call(R request) {
     Call call;
-    if constexpr (std::is_same_v<R, request::GetSegment>) call.traffic = Traffic::bulk;
+    if constexpr (std::is_same_v<R, request::GetSegment>) call.traffic = request.traffic;
     call.shared = to_bytes(Request(std::move(request)));
     return call;
   }

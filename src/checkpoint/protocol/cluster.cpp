@@ -376,7 +376,7 @@ Task<std::vector<Need>> Cluster::remove_unreadable(std::vector<Need>& needs) {
   co_return unreadable;
 }
 
-Task<bool> Cluster::load(std::vector<const PieceSet*> sets) const {
+Task<bool> Cluster::load(std::vector<const PieceSet*> sets, std::vector<int> holders) const {
   auto wanted = co_await calls().ask_all(ranks_, request::Want{}, deadline_s());
   std::map<int, request::Load> requests;
   for (auto& reply : wanted) {
@@ -387,6 +387,7 @@ Task<bool> Cluster::load(std::vector<const PieceSet*> sets) const {
       for (const int p : pieces_for(reply.get(), *set, reply.rank, placement_.rank_count())) {
         auto& sources = load.orders.emplace_back(order(*set, p, reply.rank)).sources;
         if (settings_.has_archive) sources.push_back({reply.rank, Place::archive});
+        if (p == reply.rank && std::ranges::binary_search(holders, p)) load.held = {set->id, p};
       }
     }
   }

@@ -67,9 +67,11 @@ Task<bool> Coordinator::spread(SetId id) {
 
 Task<bool> Coordinator::mend_anchor() {
   std::vector<SetId> sets;
-  for (const PieceSet& set : anchor_.value().sets) {
-    if (spread_.contains(set.id)) sets.push_back(set.id);
-  }
+  std::vector<SetId> restored;
+  for (const PieceSet& set : anchor_.value().sets)
+    (spread_.contains(set.id) ? sets : restored).push_back(set.id);
+  auto work = replicas_.mend(std::move(restored), bytes_worth_a_wait(*anchor_));
+  co_await work;
   for (const SetId& id : sets) {
     if (const bool is_spread = co_await spread(id); !is_spread) co_return false;
   }

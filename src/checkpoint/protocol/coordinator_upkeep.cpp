@@ -2,8 +2,87 @@
 #include <bit>
 
 #include "checkpoint/protocol/coordinator.hpp"
+#include "checkpoint/protocol/fence.hpp"
 
 namespace sbx::checkpoint {
+namespace {
+
+constexpr std::int64_t kLeastBytesWorthAWait = 1 << 20;
+
+}  // namespace
+
+Task<> Coordinator::begin_upkeep() {
+  if (std::exchange(has_begun_upkeep_, true)) co_return;
+  mend_behind();
+  if (spreads_restored_) co_await spread_state();
+  if (anchors_restored_) co_await tend_anchor();
+  is_anchor_mended_ = false;  // Its kept arrays may still lack copies.
+}
+
+void Coordinator::tend_other_runs() {
+  other_runs_.list_again();
+  other_runs_.mend_archives_too();
+  other_runs_.maintain_behind();
+}
+
+std::vector<SetId> Coordinator::lasting_sets() const {
+  std::set sets = kept_parts_;
+  for (const KeptSet& set : kept_) sets.insert(set.id);
+  for (const auto* manifest : {&newest_, &parent_, &anchor_, &result_}) {
+    if (!*manifest) continue;
+    Retention listed;
+    retain(listed, **manifest);
+    // The state comes first. A result's is the only one that no save replaces.
+    sets.insert(listed.pieces.begin() + (manifest == &result_ ? 0 : 1), listed.pieces.end());
+  }
+  return {sets.begin(), sets.end()};
+}
+
+Task<> Coordinator::resume_upkeep() {
+  other_runs_.hold_extra_copies(false);
+  if (!has_tidied_rescued_) co_await tidy_rescued();
+  mend_behind();
+}
+
+void Coordinator::mend_behind() {
+  if (!other_runs_.holds_extra_copies())
+    replicas_.mend_behind(lasting_sets(), [this] { return other_runs_.is_copying_last_copies(); });
+  other_runs_.maintain_behind();
+}
+
+Task<> Coordinator::complete_own_copies() {
+  co_await begin_upkeep();
+  replicas_.mend_behind(lasting_sets(), [] { return false; });
+  co_await replicas_.mended();
+  // The waves may have met damage.
+  auto rest = replicas_.mend(lasting_sets());
+  co_await rest;
+  // Extra copies that have filled the disks must give way to a record, which the next start needs.
+  if (!cluster_.suspects().empty() && !ended_archived_) co_await rewrite_roster(cluster_, roster_);
+}
+
+Task<> Coordinator::complete_other_runs(double most_s) {
+  other_runs_.hold_extra_copies(false);
+  other_runs_.maintain_behind();
+  co_await other_runs_.await_rest(cluster_.world().now_s() + most_s);
+}
+
+Task<> Coordinator::rest() {
+  auto others = other_runs_.await_rest(0);
+  co_await replicas_.rest();
+  co_await others;
+}
+
+std::int64_t Coordinator::bytes_worth_a_wait(const Manifest& manifest) const {
+  return std::max(
+      kLeastBytesWorthAWait,
+      cluster_.settings().copies * stored_bytes(manifest.state()) / std::ssize(cluster_.names()));
+}
+
+Task<> Coordinator::note_loss() {
+  if (!std::exchange(roster_.has_met_loss, true) && !ended_archived_)
+    co_await rewrite_roster(cluster_, roster_);
+}
 
 Task<> Coordinator::require_own_folder() {
   const request::Inspect inspect{cluster_.settings().has_out ? Place::out : Place::machine};
@@ -21,7 +100,7 @@ void Coordinator::note_failed_disks() {
   }
 }
 
-Task<> Coordinator::mend_other_runs() {
+Task<> Coordinator::doubt_other_runs() {
   const bool has_lost_copy = replicas_.take_news_of_loss();
   std::vector<int> failed;
   if (!doubted_disks_.empty()) {
@@ -29,9 +108,7 @@ Task<> Coordinator::mend_other_runs() {
     auto call = cluster_.find_failed(std::exchange(doubted_disks_, {}), Haste::patient);
     failed = co_await call;
   }
-  if (failed.empty() && !has_lost_copy) co_return;
-  other_runs_.list_again();
-  while (other_runs_.has_unmaintained()) co_await other_runs_.maintain_next();
+  if (!failed.empty() || has_lost_copy) other_runs_.list_again();
 }
 
 Task<> Coordinator::tidy_rescued() {
@@ -48,16 +125,19 @@ Task<> Coordinator::tidy_rescued() {
 Task<> Coordinator::scrub_kept() {
   std::vector<SetId> sets(kept_parts_.begin(), kept_parts_.end());
   for (const KeptSet& set : kept_) sets.push_back(set.id);
-  auto work = replicas_.mend(sets);
+  const std::int64_t most_bytes = newest_ ? bytes_worth_a_wait(*newest_) : kLeastBytesWorthAWait;
+  auto work = replicas_.mend(sets, most_bytes);
   co_await work;
   if (replicas_.has_news_of_loss()) {
     auto read = replicas_.reread(sets);
     co_await read;
-    auto rest = replicas_.mend(sets);
-    co_await rest;
+    auto again = replicas_.mend(sets, most_bytes);
+    co_await again;
   }
   note_failed_disks();
-  co_await mend_other_runs();
+  co_await doubt_other_runs();
+  other_runs_.hold_extra_copies(false);
+  mend_behind();
   replicas_.scrub(std::move(sets));
 }
 

@@ -15,6 +15,7 @@ struct OtherRuns::Opened {
   Cover cover = Cover::parent;   ///< Of the checkpoint at hand.
   Fallback fallback{};           ///< Likewise.
   std::vector<int> machines{};   ///< Those of this job that stand for the run's own.
+  std::map<int, StoreAddress> addresses{};  ///< Of its stores, or where they would be made.
   std::map<int, Inventory> inventories{};
   std::map<PieceId, std::vector<int>> holders{};
   std::vector<PieceSet> sets{};  ///< With their present holders.

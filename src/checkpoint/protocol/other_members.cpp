@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "checkpoint/protocol/lookup.hpp"
 
@@ -57,6 +58,23 @@ Task<bool> needs_other_members(const Cluster& cluster, const StoresFound& seen, 
   co_return !is_whole;
 }
 
+/// Whether a piece of a kept array or a frame has one copy, going by the names of the files.
+bool has_lone_old_piece(const StoresFound& found) {
+  const std::vector<SetId> checkpoints = found.candidates();
+  if (checkpoints.empty()) return false;
+  const std::set states(checkpoints.begin(), checkpoints.end());
+  std::map<SetId, std::unordered_map<int, int>> copies;
+  for (const auto& store : found.machines) {
+    for (const PieceId& piece : store ? store->pieces : std::span<const PieceId>()) {
+      if (piece.set > checkpoints.front() || states.contains(piece.set)) continue;
+      ++copies[piece.set][piece.rank];
+    }
+  }
+  return std::ranges::any_of(copies, [](const auto& set) {
+    return std::ranges::any_of(set.second, [](const auto& piece) { return piece.second == 1; });
+  });
+}
+
 }  // namespace
 
 Task<Fetched> deal_fetch(const Cluster& cluster, request::Fetch fetch, std::vector<int> takers,
@@ -96,6 +114,20 @@ Task<Fetched> deal_fetch(const Cluster& cluster, request::Fetch fetch, std::vect
   co_return all;
 }
 
+Task<> take_rescued_copies(Cluster& cluster, StoresFound& found) {
+  if (!cluster.settings().has_members || !has_lone_old_piece(found)) co_return;
+  const request::TakeRescued take;
+  auto round = cluster.calls().ask_all(cluster.claimed_keepers(), take, cluster.long_deadline_s());
+  auto replies = co_await round;
+  throw_if_final(replies);
+  for (auto& reply : replies) {
+    if (!reply.value) continue;
+    found.machines[cluster.placement().machine_of(reply.rank)].value().pieces =
+        std::move(reply.value->pieces);
+    cluster.settings().has_taken_rescued = true;
+  }
+}
+
 Task<bool> fetch_from_members(Cluster& cluster, const StoresFound& seen,
                               std::optional<SetId> visited) {
   const std::vector<SetId> candidates = seen.candidates();
@@ -117,6 +149,7 @@ Task<bool> fetch_from_members(Cluster& cluster, const StoresFound& seen,
   }
   auto dealt = deal_fetch(cluster, fetch, takers, present);
   const Fetched fetched = co_await dealt;
+  cluster.settings().has_taken_rescued |= fetched.files + fetched.rescued > 0;
   auto& witnesses = cluster.settings().far_witnesses;
   if (!visited) witnesses = std::max(witnesses, fetched.witnesses);
   co_return fetched.files + fetched.rescued > 0;

@@ -14,4 +14,8 @@ Task<Fetched> deal_fetch(const Cluster& cluster, request::Fetch fetch, std::vect
 Task<bool> fetch_from_members(Cluster& cluster, const StoresFound& seen,
                               std::optional<SetId> visited);
 
+/// After the claim: takes in the nodes' copies, if the start would otherwise wait to make them
+/// again.
+Task<> take_rescued_copies(Cluster& cluster, StoresFound& found);
+
 }  // namespace sbx::checkpoint

@@ -61,11 +61,13 @@ Task<> OtherRuns::restore_copies(Opened& other) {
     if (lack == Lack::shed_copies) {
       if (const bool fits = co_await has_room_for_extras(other, ring); !fits) continue;
     }
-    if (!std::exchange(has_repaired, true)) {
+    require_turn(fewest_copies(other, ring));
+    if (!std::exchange(has_repaired, true) && !std::exchange(at_hand_->is_begun, true)) {
       cluster_->world().say(fmt::format("the run of {} has lost copies, which are made again",
                                         folder_of(*other.stores)));
       repaired_[other.run()] = other.holders;
     }
+    unshed_.reset();
     co_await repair(other, ring);
   }
 }
@@ -257,10 +259,29 @@ OtherRuns::Lack OtherRuns::find_lack(const Opened& other, const Placement& ring)
   return lacks_extras ? Lack::shed_copies : Lack::nothing;
 }
 
-Task<> OtherRuns::repair(Opened& other, const Placement& ring) const {
+int OtherRuns::fewest_copies(const Opened& other, const Placement& ring) const {
+  if (has_rescued_to_take(other) || !can_read(other)) return 1;
+  Retention listed;
+  retain(listed, other.manifest);
+  auto fewest = std::ssize(cluster_->names());
+  for (const SetId& set : listed.pieces) {
+    other.has_piece(set, [&](int /*rank*/, const std::vector<int>& holders) {
+      fewest = std::min(fewest, std::ssize(on_ring(ring, holders)));
+      return false;
+    });
+  }
+  return static_cast<int>(fewest);
+}
+
+Task<> OtherRuns::repair(Opened& other, const Placement& ring) {
   const Manifest& manifest = other.manifest;
   const std::map<PieceId, std::vector<int>> known = other.holders;
   const std::set<int> writable = co_await make_writable(other, ring);
+  for (const int machine : writable) {
+    RunStore& store = at_hand_->stores[machine];
+    store.address = other.addresses.at(machine);
+    if (store.folders.empty()) store.folders = folder_of(*other.stores);
+  }
   const std::function all = [](const Manifest::Part&) { return true; };
   co_await find_sets(other, all);
   if (cluster_->settings().has_members && other.is_in_full_view() &&
@@ -374,37 +395,55 @@ Task<> OtherRuns::copy_lists(const Opened& other, std::set<int> writable) const 
 }
 
 Task<bool> OtherRuns::copy_pieces(Opened& other, const Placement& ring, std::set<int> writable,
-                                  const std::map<PieceId, std::vector<int>>& known) const {
+                                  const std::map<PieceId, std::vector<int>>& known) {
   std::set<int> failed;
   for (int m = 0; m < std::ssize(cluster_->keepers()); ++m) {
     if (!writable.contains(m)) failed.insert(m);
   }
-  // Nobody has checked the copies that have just come in, so their pieces are read. So are those
-  // that get a new copy, which would otherwise count a damaged one.
-  const Quotas quotas = quotas_of(other);
-  std::vector<Need> needs;
-  std::vector<Need> trusted;
-  for (PieceSet& set : other.sets) {
-    for (Need& need : needs_of(set, affordable(other, quotas.of(set)))) {
-      const auto held = known.find({set.id, need.rank});
-      const bool is_known = held != known.end() && held->second == need.holders();
-      const bool is_whole = ring.meets(need.quota.wanted, on_ring(ring, need.holders()), failed);
-      (is_known && is_whole ? trusted : needs).push_back(std::move(need));
-    }
-  }
-  co_await cluster_->check(needs, Reading::cached, Place::other);
-  std::ranges::move(trusted, std::back_inserter(needs));
-  for (Need& need : needs) {
+  Waves waves(*cluster_, Place::other, ring, other.fallback, std::move(failed));
+  const auto count_only_ring = [&](Need& need) {
     std::ranges::copy_if(need.holders(), std::back_inserter(need.donors),
                          [&](int machine) { return ring.is_excluded(machine); });
     need.holders() = on_ring(ring, need.holders());
+  };
+  // Nobody has checked the copies that have just come in, so their pieces are read. So are those
+  // that get a new copy, which would otherwise count a damaged one.
+  const Quotas quotas = quotas_of(other);
+  std::vector<Need> all;
+  std::vector<Need> needs;
+  for (PieceSet& set : other.sets) {
+    for (Need& need : needs_of(set, affordable(other, quotas.of(set)))) {
+      if (need.holders().empty()) {
+        all.push_back(std::move(need));
+        continue;
+      }
+      const auto held = known.find({set.id, need.rank});
+      const bool is_known = held != known.end() && held->second == need.holders();
+      count_only_ring(need);
+      if (!is_known || waves.can_add_to(need)) needs.push_back(need);
+      all.push_back(std::move(need));
+    }
   }
-  co_await cluster_->top_up(needs, Place::other, ring, other.fallback, std::move(failed));
-  for (const Need& need : needs) {
+  while (!needs.empty()) {
+    std::vector<Need> wave = waves.take(needs);
+    require_turn(static_cast<int>(wave.front().holders().size()));
+    for (Need& need : wave)
+      std::ranges::move(std::exchange(need.donors, {}), std::back_inserter(need.holders()));
+    co_await cluster_->check(wave, Reading::cached, Place::other);
+    std::ranges::for_each(wave, count_only_ring);
+    co_await waves.copy(wave);
+    for (Need& need : wave) {
+      const bool has_gained = std::ssize(need.holders()) >= need.enough;
+      need.enough = Need().enough;
+      need.damaged.clear();
+      if (has_gained && waves.can_add_to(need)) needs.push_back(std::move(need));
+    }
+  }
+  for (const Need& need : all) {
     if (!need.holders().empty()) other.holders[{need.set->id, need.rank}] = need.holders();
   }
   co_return std::ranges::all_of(
-      needs, [&](const Need& need) { return ring.meets(need.quota.wanted, need.holders()); });
+      all, [&](const Need& need) { return ring.meets(need.quota.wanted, need.holders()); });
 }
 
 const OtherRuns::PiecesByMachine& OtherRuns::rescued_of(std::uint64_t run) const {
@@ -466,6 +505,7 @@ Task<> OtherRuns::drop_needless_rescued(const Opened& other) {
 
 Task<> OtherRuns::tidy_rescued(std::set<SetId> spared) {
   if (!cluster_->settings().has_members) co_return;
+  const Lock::Hold hold = co_await lock_.take(cluster_->scheduler());
   co_await list_rescued(Haste::brisk);
   const bool has_others = rescued_.size() > rescued_.count(cluster_->run());
   const IsNeedless is_needless = [&](int /*machine*/, const PieceId& piece) {

@@ -141,13 +141,13 @@ Task<> Parts::restore(Manifest& manifest, const Lookup& files) {
   }
 }
 
-void Parts::count_copies(Replicas::Held& part, const Lookup& files) const {
+void Parts::count_copies(Replicas::Held& part, const Lookup& files) {
   for (int p = 0; p < std::ssize(part.set.pieces); ++p) {
     auto& holders = part.set.pieces[p].holders;
     holders = files.machines_with({part.set.id, p});
-    if (std::ranges::any_of(holders, [&](int m) { return returned_.contains(m); })) {
-      part.doubted.insert(p);
-    }
+    if (std::ranges::none_of(holders, [&](int m) { return returned_.contains(m); })) continue;
+    bytes_to_read_ -= cost_of_copy(part.set.pieces[p]);
+    (bytes_to_read_ >= 0 ? part.doubted : part.unread).insert(p);
   }
 }
 

@@ -6,6 +6,9 @@
 
 namespace sbx::checkpoint {
 
+/// What a start reads of a rank's old pieces in any case. The rest is read behind the steps.
+inline constexpr std::int64_t kBytesReadAtAStart = 4 << 20;
+
 /// A series may be far larger than the state, so a restart counts its copies by name, and reads
 /// them only if there is cause for doubt. A part with a lost piece or no list is *missing*.
 class Parts {
@@ -15,7 +18,8 @@ class Parts {
   /// The copies that the program gives for series that it has opened before the restore, by name.
   void ask(std::map<std::string, int> copies) { asked_ = std::move(copies); }
   /// Any other machine may be back because an earlier start found the other copies of its pieces
-  /// damaged, and ended before a manifest said so. `restore` therefore reads all copies of those.
+  /// damaged, and ended before a manifest said so. So all copies of those are read, and the first
+  /// few by `restore`.
   void note_earlier_machines(const std::vector<std::string>& names);
   /// Finds the parts of a checkpoint that has just been read, and gives them to `Replicas`. Those
   /// that a manifest of format 2 holds move out of it, into lists of their own.
@@ -35,7 +39,7 @@ class Parts {
  private:
   /// Reads any whole copy of the list. If it meets a damaged one, it counts none.
   Task<std::optional<Replicas::Held>> fetch_list(SetId id, std::vector<Source> sources);
-  void count_copies(Replicas::Held& part, const Lookup& files) const;
+  void count_copies(Replicas::Held& part, const Lookup& files);
   /// The parts that a manifest of format 2 holds, and that were erased after the run's end.
   Task<std::set<SetId>> find_erased(const Manifest& manifest, const Lookup& files) const;
   /// Whether no machine has its files, here or away.
@@ -44,6 +48,7 @@ class Parts {
   Cluster* cluster_;
   Replicas* replicas_;
   std::set<int> returned_;
+  std::int64_t bytes_to_read_ = kBytesReadAtAStart;
   std::map<std::string, int> asked_;
 };
 

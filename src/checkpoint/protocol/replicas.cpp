@@ -46,16 +46,21 @@ Task<ListHolders> Replicas::put_list(const PieceSet& set) {
 void Replicas::add(const Held& held) {
   remember(held);
   added_cost_ += entries_[held.set.id].cost;
+  for (const PieceEntry& piece : held.set.pieces) {
+    for (const int machine : piece.holders) unfit_.erase(machine);
+  }
 }
 
 Task<> Replicas::adopt(std::vector<Held> sets) {
-  auto work = repair(std::move(sets));
+  auto work = repair(std::move(sets), Scope::least);
   if (const auto failure = co_await work) throw Error(*failure);
 }
 
 void Replicas::remember(const Held& held) {
   Entry& entry = entries_[held.set.id];
-  entry.held = {{}, held.quota, held.lists, held.doubted, held.lost};
+  entry.held = {{},        held.quota,  held.lists,  held.doubted,
+                held.lost, held.unread, held.donors, held.is_behind};
+  ++entry.version;
   entry.set = to_bytes(held.set);
   entry.has_list = held.set.is_of_series();
   if (entry.has_list) entry.held.quota = cluster_->affordable_for_frames(held.quota);
@@ -66,13 +71,17 @@ void Replicas::remember(const Held& held) {
   entry.fewest = held.quota.wanted;
   entry.most = 0;
   entry.exposed.clear();
+  entry.backlog = 0;
   for (int p = 0; p < std::ssize(held.set.pieces); ++p) {
     if (held.lost.contains(p)) continue;
     const std::vector<int>& holders = held.set.pieces[p].holders;
     entry.fewest = std::min(entry.fewest, static_cast<int>(holders.size()));
     entry.most = std::max(entry.most, static_cast<int>(holders.size()));
-    if (held.quota.wanted > 1 && cluster_->placement().is_exposed(holders, {}))
-      entry.exposed = holders;
+    const bool is_exposed = held.quota.wanted > 1 && cluster_->placement().is_exposed(holders, {});
+    if (is_exposed) entry.exposed = holders;
+    const std::int64_t lacking = entry.held.quota.wanted - std::ssize(holders);
+    entry.backlog += cost_of_copy(held.set.pieces[p]) *
+                     std::max<std::int64_t>(lacking, is_exposed || held.unread.contains(p) ? 1 : 0);
     holding_.insert(holders.begin(), holders.end());
   }
   for (int m = 0; m < std::ssize(held.lists); ++m) {
@@ -91,6 +100,7 @@ void Replicas::set_quota(const SetId& id, Quota quota) {
   quota = cluster_->affordable_for_frames(quota);
   if (entry == entries_.end() || entry->second.held.quota == quota) return;
   entry->second.held.quota = quota;
+  entry->second.held.is_behind = true;
   remember(recall(id));
 }
 
@@ -108,7 +118,8 @@ bool Replicas::lacks_extra(const SetId& id) const {
   const auto entry = entries_.find(id);
   if (entry == entries_.end()) return false;
   const int wanted = entry->second.held.quota.wanted;
-  return entry->second.fewest < wanted && std::ssize(cluster_->names()) >= wanted;
+  return entry->second.fewest < wanted && std::ssize(cluster_->names()) >= wanted &&
+         !entry->second.held.is_behind;
 }
 
 PieceSet Replicas::find(const SetId& id) const {
@@ -127,7 +138,7 @@ Task<bool> Replicas::load(SetId id) {
   }
   sets[0].doubt_all();
   // Copies that cannot be made now are left to the next save.
-  auto work = repair(std::move(sets));
+  auto work = repair(std::move(sets), Scope::least);
   co_await work;
   if (failure && is_whole(id)) std::rethrow_exception(failure);
   co_return !failure;
@@ -137,14 +148,20 @@ bool Replicas::lacks_majority(const ListHolders& lists) const {
   return 2 * std::ranges::count(lists, true) <= std::ssize(cluster_->names());
 }
 
-bool Replicas::is_short(const Entry& entry) const {
+bool Replicas::is_urgent(const Entry& entry) const {
   const Held& held = entry.held;
   // A run goes on without lost frames, so only the scrub looks for those again.
   if (entry.has_list ? lacks_majority(held.lists) : !held.lost.empty()) return true;
-  const auto machines = static_cast<int>(cluster_->names().size());
   return !held.doubted.empty() ||
+         cluster_->placement().is_in_one_rack(entry.exposed, cluster_->suspects()) ||
+         entry.fewest < held.quota.due(static_cast<int>(cluster_->names().size()), 0);
+}
+
+bool Replicas::is_short(const Entry& entry) const {
+  const auto machines = static_cast<int>(cluster_->names().size());
+  return is_urgent(entry) || !entry.held.unread.empty() ||
          cluster_->placement().is_exposed(entry.exposed, cluster_->suspects()) ||
-         entry.fewest < held.quota.due(machines, cluster_->sound_disks());
+         entry.fewest < entry.held.quota.due(machines, cluster_->sound_disks());
 }
 
 Task<> Replicas::call_roll(std::set<int>& asked) {
@@ -161,10 +178,27 @@ Task<> Replicas::call_roll(std::set<int>& asked) {
   for (const int machine : failed) {
     holding_.erase(machine);
     failed_.insert(machine);
+    unfit_.insert(machine);
   }
 }
 
-Task<std::optional<Error>> Replicas::mend(std::vector<SetId> ids) {
+Task<std::optional<Error>> Replicas::repair_in_batches(std::vector<SetId> ids, Scope scope) {
+  std::erase_if(ids, [&](const SetId& id) {
+    const Entry& entry = entries_.at(id);
+    return failed_.empty() && !(scope == Scope::all ? is_short(entry) : is_urgent(entry));
+  });
+  std::optional<Error> failure;
+  for (std::size_t first = 0; first < ids.size(); first += kSetsAtOnce) {
+    std::vector<Held> sets;
+    for (const SetId& id : batch_at(ids, first)) sets.push_back(recall(id));
+    auto work = repair(std::move(sets), scope);
+    if (auto error = co_await work) failure = std::move(error);
+  }
+  if (!failure) failed_.clear();
+  co_return failure;
+}
+
+Task<std::optional<Error>> Replicas::mend(std::vector<SetId> ids, std::int64_t most_bytes) {
   std::erase_if(ids, [&](const SetId& id) { return !entries_.contains(id); });
   replaced_ = 0;
   std::optional<Error> failure;
@@ -172,16 +206,12 @@ Task<std::optional<Error>> Replicas::mend(std::vector<SetId> ids) {
   co_await call_roll(asked);
   // Making copies may show that yet another disk has failed.
   do {
-    std::vector<SetId> due = ids;
-    if (failed_.empty()) std::erase_if(due, [&](auto& id) { return !is_short(entries_[id]); });
-    for (std::size_t first = 0; first < due.size(); first += kSetsAtOnce) {
-      std::vector<Held> sets;
-      for (const SetId& id : batch_at(due, first)) sets.push_back(recall(id));
-      auto work = repair(std::move(sets));
-      if (auto error = co_await work) failure = std::move(error);
+    failure = co_await repair_in_batches(ids, Scope::least);
+    if (const std::int64_t bytes = backlog_of(ids); !failure && bytes > 0 && bytes <= most_bytes) {
+      co_await end_waves();
+      failure = co_await repair_in_batches(ids, Scope::all);
     }
     if (failure) break;
-    failed_.clear();
     co_await call_roll(asked);
   } while (!failed_.empty());
 
@@ -190,6 +220,11 @@ Task<std::optional<Error>> Replicas::mend(std::vector<SetId> ids) {
     co_await cluster_->log(event.with("pieces", replaced_));
   }
   co_return failure;
+}
+
+std::size_t Replicas::index_in(const std::vector<Held>& sets, const Need& need) {
+  return std::ranges::find(sets, need.set, [](const Held& held) { return &held.set; }) -
+         sets.begin();
 }
 
 std::vector<Need> Replicas::find_needs(std::vector<Held>& sets) const {
@@ -202,9 +237,12 @@ std::vector<Need> Replicas::find_needs(std::vector<Held>& sets) const {
       std::vector<int>& holders = held.set.pieces[p].holders;
       std::vector<int> donors;
       std::ranges::copy_if(holders, std::back_inserter(donors), has_failed);
-      const bool is_sound = donors.empty() && !held.doubted.contains(p) && !held.lost.contains(p);
+      const bool is_sound = donors.empty() && !held.doubted.contains(p) && !held.lost.contains(p) &&
+                            !held.unread.contains(p);
       if (is_sound && cluster_->placement().meets(held.quota.wanted, holders)) continue;
       std::erase_if(holders, has_failed);
+      if (const auto earlier = held.donors.find(p); earlier != held.donors.end())
+        donors.insert(donors.end(), earlier->second.begin(), earlier->second.end());
       needs.push_back({&held.set, p, held.quota, 0, {}, std::move(donors)});
     }
   }
@@ -243,7 +281,9 @@ Task<> Replicas::replace_copies(std::vector<Held>& sets, std::vector<Need> needs
   if (std::ranges::any_of(needs, [](const Need& need) { return !need.damaged.empty(); }))
     met_damage_ = has_lost_copy_ = true;
   const auto replaced = std::ranges::count_if(needs, [this](const Need& need) {
-    return !cluster_->placement().meets(need.quota.wanted, need.holders()) || !need.damaged.empty();
+    return !need.damaged.empty() ||
+           (!need.has_enough(cluster_->placement(), need.holders()) &&
+            !cluster_->placement().meets(need.quota.wanted, need.holders()));
   });
   const Fallback none;
   const auto origin =
@@ -253,7 +293,7 @@ Task<> Replicas::replace_copies(std::vector<Held>& sets, std::vector<Need> needs
   for (const Need& need : needs) {
     if (std::ssize(need.holders()) >= need.quota.least || !need.damaged.empty()) continue;
     required.push_back(need);
-    required.back().quota.wanted = need.quota.least;
+    required.back().enough = need.quota.least;
   }
   const std::array rounds{&required, &needs};
   for (std::vector<Need>* round : rounds) {
@@ -263,15 +303,28 @@ Task<> Replicas::replace_copies(std::vector<Held>& sets, std::vector<Need> needs
   replaced_ += replaced;
 }
 
-Task<std::optional<Error>> Replicas::repair(std::vector<Held> sets) {
+Task<std::optional<Error>> Replicas::repair(std::vector<Held> sets, Scope scope) {
   std::vector<Held> before = sets;
   in_repair_.clear();
   for (const Held& held : sets) in_repair_.insert(held.set.id);
   std::vector<Need> needs = find_needs(sets);
+  const auto index_of = [&](const Need& need) { return index_in(sets, need); };
+  for (Held& held : sets) {
+    held.donors.clear();
+    held.is_behind = scope == Scope::least;
+  }
+  for (Need& need : std::exchange(needs, {})) {
+    Held& held = sets[index_of(need)];
+    if (scope == Scope::least) need.enough = need.quota.least;
+    if (!need.has_enough(cluster_->placement(), need.holders()) ||
+        held.doubted.contains(need.rank) || held.lost.contains(need.rank)) {
+      held.unread.erase(need.rank);
+      needs.push_back(std::move(need));
+    } else if (!need.donors.empty()) {
+      held.donors[need.rank] = std::move(need.donors);
+    }
+  }
   const std::vector<Need> unreadable = co_await find_sources(needs);
-  const auto index_of = [&](const Need& need) {
-    return std::ranges::find(sets, need.set, [](Held& held) { return &held.set; }) - sets.begin();
-  };
   for (Held& held : sets) held.doubted = held.lost = {};
   for (const Need& need : unreadable) {
     sets[index_of(need)].lost.insert(need.rank);
@@ -370,7 +423,7 @@ Task<> Replicas::examine(std::span<const SetId> ids) {
 }
 
 Task<> Replicas::reread(std::vector<SetId> ids) {
-  co_await rest();
+  co_await end_scrub();
   for (std::size_t first = 0; first < ids.size(); first += kSetsAtOnce) {
     co_await examine(batch_at(ids, first));
   }
@@ -385,6 +438,9 @@ void Replicas::scrub(std::vector<SetId> ids) {
 
 Task<> Replicas::scrub_in_turn(std::vector<SetId> ids, double budget) {
   std::ranges::sort(ids);
+  // Each start begins elsewhere, since few last long enough to read all.
+  if (scrubbed_ == SetId{} && !ids.empty())
+    scrubbed_ = ids[cluster_->incarnation().id % ids.size()];
   std::rotate(ids.begin(), std::ranges::upper_bound(ids, scrubbed_), ids.end());
   std::vector<SetId> turn;
   for (const SetId& id : ids) {
@@ -403,10 +459,16 @@ Task<> Replicas::scrub_in_turn(std::vector<SetId> ids, double budget) {
   }
 }
 
-Task<> Replicas::rest() {
+Task<> Replicas::end_scrub() {
   resting_ = true;
   co_await scrub_;
   resting_ = false;
+}
+
+Task<> Replicas::rest() {
+  auto waves = end_waves();
+  co_await end_scrub();
+  co_await waves;
 }
 
 }  // namespace sbx::checkpoint

@@ -2,7 +2,7 @@
 // are, which of those still count, and how they get the others back.
 #pragma once
 
-#include "checkpoint/protocol/cluster.hpp"
+#include "checkpoint/protocol/waves.hpp"
 
 namespace sbx::checkpoint {
 
@@ -10,7 +10,7 @@ namespace sbx::checkpoint {
 using ListHolders = std::vector<bool>;
 
 /// A piece with no good copy is *lost*. The files of its set stay, since a machine that returns
-/// may complete it. Run the tasks one at a time; only `scrub` goes on beside them.
+/// may complete it. Run the tasks one at a time; only `scrub` and `mend_behind` go on beside them.
 class Replicas {
  public:
   struct Held {
@@ -19,6 +19,9 @@ class Replicas {
     ListHolders lists{};
     std::set<int> doubted{};  ///< Pieces whose copies must be read before they count again.
     std::set<int> lost{};
+    std::set<int> unread{};  ///< Pieces whose copies count, and are to be read behind the steps.
+    std::map<int, std::vector<int>> donors{};  ///< By piece, failed disks that may have it.
+    bool is_behind = false;                    ///< Nobody has tried yet to make what it lacks.
 
     void doubt_all();
   };
@@ -31,7 +34,7 @@ class Replicas {
   Task<ListHolders> put_list(const PieceSet& set);
   /// A set whose holders are known to have it.
   void add(const Held& held);
-  /// Sets whose copies have only been counted by name. It repairs them, or throws.
+  /// Sets whose copies have only been counted by name. It gives each piece its least, or throws.
   Task<> adopt(std::vector<Held> sets);
   /// The next `mend` brings the part up to this, if it is known.
   void set_quota(const SetId& id, Quota quota);
@@ -39,7 +42,7 @@ class Replicas {
 
   /// Whether it is known, and has no lost piece.
   bool is_whole(const SetId& id) const;
-  /// Whether a piece has fewer copies than are wanted, though there are machines for them.
+  /// Whether a piece has found no disk for a copy that is wanted, though there are machines enough.
   bool lacks_extra(const SetId& id) const;
   /// With its present holders. It must be known.
   PieceSet find(const SetId& id) const;
@@ -48,9 +51,16 @@ class Replicas {
   /// false if a piece that they need is lost.
   Task<bool> load(SetId id);
 
-  /// Stops counting the copies on disks that no longer work, and replaces every copy that these
-  /// sets are known to lack. Gives the reason if one that is not lost is still short.
-  Task<std::optional<Error>> mend(std::vector<SetId> ids);
+  /// Stops counting the copies on disks that no longer work, and gives each piece of these sets its
+  /// least. It makes the other copies that they lack too, unless those have over `most_bytes`.
+  /// Gives the reason if a piece that is not lost is still short.
+  Task<std::optional<Error>> mend(std::vector<SetId> ids, std::int64_t most_bytes = INT64_MAX);
+  /// Makes the copies that these sets lack, in the background. No wave begins while it `must_wait`.
+  void mend_behind(std::vector<SetId> ids, std::function<bool()> must_wait);
+  /// Ends once those copies are made, or cannot be. One task at a time may await it.
+  Task<>& mended() { return behind_; }
+  /// How long that will take, at the pace so far.
+  double expected_mending_s() const;
 
   /// Deletes the copies of frames that are over their least, once it has read those that stay.
   Task<> shed();
@@ -58,7 +68,7 @@ class Replicas {
   /// Begins to read the next few of these sets again, in turn, and leaves what it finds to `mend`.
   /// It reads about as much as has been added since the last call, or more after damage.
   void scrub(std::vector<SetId> ids);
-  /// Ends that early.
+  /// Ends that early, and `mend_behind` too.
   Task<> rest();
   /// Reads every copy of these sets now, and leaves what it finds to `mend`.
   Task<> reread(std::vector<SetId> ids);
@@ -76,27 +86,47 @@ class Replicas {
     int fewest = 0;          ///< The holders of the piece that has the fewest, but is not lost.
     int most = 0;
     std::vector<int> exposed;  ///< Those of a piece that lie too close together, if any.
+    std::int64_t backlog = 0;  ///< The cost of the copies that it lacks, or that are unread.
+    std::int64_t version = 0;
   };
+  /// Which copies a repair makes.
+  enum class Scope : std::uint8_t { least, all };
+
+  static std::size_t index_in(const std::vector<Held>& sets, const Need& need);
 
   void remember(const Held& held);
   Held recall(const SetId& id) const;
+  /// Whether a save cannot count before the set has been repaired.
+  bool is_urgent(const Entry& entry) const;
   bool is_short(const Entry& entry) const;
   bool lacks_majority(const ListHolders& lists) const;
   /// Asks the suspects that hold copies and are not yet `asked`, and notes those that fail.
   Task<> call_roll(std::set<int>& asked);
-  Task<std::optional<Error>> repair(std::vector<Held> sets);
+  /// Repairs those of the sets that need it.
+  Task<std::optional<Error>> repair_in_batches(std::vector<SetId> ids, Scope scope);
+  Task<std::optional<Error>> repair(std::vector<Held> sets, Scope scope);
   std::vector<Need> find_needs(std::vector<Held>& sets) const;
   /// Reads the copies, and takes out and returns the needs that have no good one.
   Task<std::vector<Need>> find_sources(std::vector<Need>& needs);
   Task<> replace_copies(std::vector<Held>& sets, std::vector<Need> needs);
   Task<> examine(std::span<const SetId> ids);
   Task<> scrub_in_turn(std::vector<SetId> ids, double budget);
+  Task<> end_scrub();
+
+  std::int64_t backlog_of(const std::vector<SetId>& ids) const;
+  /// For the next wave: the short ones with the fewest copies, unless they are `spent`.
+  std::vector<SetId> choose_sets(const std::set<SetId>& spent) const;
+  Task<> mend_in_waves(std::function<bool()> must_wait);
+  /// Returns how many copies it has made. Sets for which it can do nothing become `spent`.
+  Task<std::int64_t> mend_wave(std::vector<SetId> ids, Waves& waves, std::set<SetId>& spent);
+  Task<> end_waves();
 
   Cluster* cluster_;
   std::map<SetId, Entry> entries_;
   std::set<SetId> in_repair_;
   std::set<int> holding_;  ///< Machines that may hold a copy that counts.
   std::set<int> failed_;   ///< Those whose copies are yet to be replaced.
+  std::set<int> unfit_;    ///< Those that have failed, and have taken no new piece since.
   std::int64_t replaced_ = 0;
   double added_cost_ = 0;
   double growth_ = 1;
@@ -105,6 +135,11 @@ class Replicas {
   SetId scrubbed_;  ///< The last.
   bool resting_ = false;
   Task<> scrub_;
+  std::vector<SetId> behind_ids_;
+  std::int64_t backlog_ = 0;  ///< Of those, as the last wave began.
+  double bytes_s_ = 0;
+  bool ends_waves_ = false;
+  Task<> behind_;
 };
 
 }  // namespace sbx::checkpoint

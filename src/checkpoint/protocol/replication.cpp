@@ -39,14 +39,17 @@ std::optional<int> Cluster::next_holder(const Need& need, const Placement& ring,
   for (const int machine : need.damaged) {
     if (!failed.contains(machine) && std::ranges::count(planned, machine) == 0) return machine;
   }
+  if (need.has_enough(ring, planned, failed)) return std::nullopt;
   if (ring.meets(need.quota.wanted, planned, failed) && !fallback.is_lost_with(planned))
     return std::nullopt;
-  const bool in_group = settings_.is_large && need.quota.wanted >= kGroupSize;
-  return ring.next_holder({need.rank, need.quota.wanted, need.shift, in_group}, planned, failed);
+  if (need.taker && !failed.contains(*need.taker) && std::ranges::count(planned, *need.taker) == 0)
+    return need.taker;
+  const Aim aim{need.rank, need.quota.wanted, need.shift, is_in_group(need.quota)};
+  return ring.next_holder(aim, planned, failed);
 }
 
-Task<> Cluster::top_up(std::vector<Need> needs, Place place, const Placement& ring,
-                       const Fallback& fallback, std::set<int> failed) {
+Task<std::set<int>> Cluster::top_up(std::vector<Need> needs, Place place, const Placement& ring,
+                                    const Fallback& fallback, std::set<int> failed) {
   const Fallback none;
   // Each failure rules out a machine, or is the first to show a piece's damage, so this ends.
   for (int copies = 2; !needs.empty();) {
@@ -62,8 +65,12 @@ Task<> Cluster::top_up(std::vector<Need> needs, Place place, const Placement& ri
       }
       const int rank = placement_.handler(need.rank, *machine);
       auto& sources = orders.emplace_back(rank, order(*need.set, need.rank, rank)).second.sources;
+      std::ranges::stable_partition(sources, [&](const Source& source) {
+        return placement_.machine_of(source.rank) == need.giver;
+      });
       for (const int donor : need.donors) sources.push_back({placement_.handler(need.rank, donor)});
       for (Source& source : sources) source.place = place;
+      orders.back().second.is_paced = false;
       ordered.push_back(std::move(need));
     }
     if (orders.empty()) ++copies;
@@ -84,6 +91,7 @@ Task<> Cluster::top_up(std::vector<Need> needs, Place place, const Placement& ri
       world_->say(fmt::format("{}: {}", names_[machine], failure->what()));
     }
   }
+  co_return failed;
 }
 
 Task<> Cluster::fetch_from_archive(std::vector<Need>& needs, const std::set<int>& failed) {
@@ -172,7 +180,8 @@ Task<bool> Cluster::shed_copies(std::vector<Need> needs, Place place) {
 const Need* Cluster::find_short(const std::vector<Need>& needs, const std::set<int>& failed) const {
   const auto working = static_cast<int>(std::ssize(claimed_keepers()) - std::ssize(failed));
   const auto found = std::ranges::find_if(needs, [&](const Need& need) {
-    return std::ssize(need.holders()) < need.quota.due(static_cast<int>(names_.size()), working);
+    const int due = need.quota.due(static_cast<int>(names_.size()), working);
+    return std::ssize(need.holders()) < std::min(due, need.enough);
   });
   return found == needs.end() ? nullptr : &*found;
 }

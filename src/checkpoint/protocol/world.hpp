@@ -21,8 +21,9 @@ inline constexpr std::size_t kPlaces = 4;
 
 enum class Traffic : std::uint8_t {
   control,
-  bulk,  ///< Pieces. They give way to the exchange.
-  last = bulk,
+  bulk,    ///< Pieces. They give way to the exchange.
+  repair,  ///< Pieces that have lost a copy. They do not use up a save's allowance.
+  last = repair,
 };
 
 /// All that the protocol knows of what is outside it: MPI and real disks, or a simulation.

@@ -237,7 +237,7 @@ struct Launch {
 struct Roster {
   static constexpr std::string_view kMagic = "SBXROSTR";
   static constexpr std::string_view kWhat = "roster";
-  static constexpr std::uint32_t kLatest = 6;
+  static constexpr std::uint32_t kLatest = 7;
 
   Start start;
   /// The next start needs a majority of each group. The first is this incarnation's machines. Those
@@ -251,6 +251,9 @@ struct Roster {
   std::string archived_in{};
   SetId archived{};
   Launch launch{};  ///< Of a run with an archive. From format 6 on.
+  /// A piece of a kept array has had no good copy since the last save, so a start reads them all.
+  /// From format 7 on.
+  bool has_met_loss = false;
 
   static auto fields(auto& s) { return std::tie(s.start, s.groups); }
 };

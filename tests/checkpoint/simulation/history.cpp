@@ -71,6 +71,13 @@ Manifest History::stop_after(int saves) {
   return job.newest().value();
 }
 
+Job& History::launch_survey(int saves) {
+  JobPlan shot = plan_of("/a/store");
+  shot.saves = saves;
+  shot.tends_others = shot.settings.shares_stores = shot.records_end = true;
+  return launch(shot);
+}
+
 std::int64_t History::only_tend() {
   JobPlan tending = plan_of("/a/store");
   tending.only_tends = tending.settings.shares_stores = true;
@@ -161,13 +168,16 @@ std::vector<std::set<int>> History::harmless_losses() const {
   return losses;
 }
 
-void History::check(const Manifest& manifest, int copies_of_state, const char* what) {
+void History::check(const Manifest& manifest, int copies_of_state, const char* what,
+                    bool may_be_behind) {
   Holders found = holders();
   const auto losses = harmless_losses();
   Retention listed;
   retain(listed, manifest);
   for (const SetId& set : listed.pieces) {
-    const int copies = set == manifest.state().id ? copies_of_state : copies_of_kept();
+    const bool is_state = set == manifest.state().id;
+    const bool is_behind = may_be_behind && !is_state;
+    const int copies = is_state ? copies_of_state : is_behind ? 2 : copies_of_kept();
     for (int rank = 0; rank < std::ssize(manifest.state().pieces); ++rank) {
       const std::string name = piece_name({set, rank});
       const std::set<int>& machines = found[name];
@@ -175,10 +185,12 @@ void History::check(const Manifest& manifest, int copies_of_state, const char* w
       const char* exposure =
           plan.racks.empty() ? "only neighbours have a piece" : "only one rack has a piece";
       const bool is_short = std::ssize(machines) < copies;
-      if (is_short || std::ranges::any_of(losses, takes_it)) {
+      const bool may_be_exposed = is_behind && plan.racks.empty();
+      if (is_short || (!may_be_exposed && std::ranges::any_of(losses, takes_it))) {
         throw Violation{fmt::format("{} of {}: {} lies on {}",
                                     is_short ? "too few copies" : exposure, what, name, machines)};
       }
+      if (is_behind) continue;
       ++pieces;
       surplus += std::ssize(machines) - copies;
     }
@@ -216,20 +228,26 @@ void History::check_last_resort(const Job& job) {
     throw Violation{"neither an anchor nor the archive is under eight saves behind"};
   Manifest anchor = *job.anchor();
   anchor.series.clear();  // The run may have erased those frames since.
-  check(anchor, kGroupSize, "the anchor");
+  check(anchor, kGroupSize, "the anchor", plan.lasting_bytes > 0);
 }
 
 void History::started(const Job& job) {
   has_started_ = true;
   if (!job.newest()) return;
   saves_.insert(job.newest()->id());
-  check(*job.newest(), 2, "a restored checkpoint");
+  check(*job.newest(), 2, "a restored checkpoint", true);
+  on_start(job);
+}
+
+void History::finished(const Job& job) {
+  if (job.newest()) check(*job.newest(), 2, "the last checkpoint of a job");
 }
 
 void History::saved(const Job& job, double /*begun_s*/) {
   const Manifest& newest = job.newest().value();
   saves_.insert(newest.id());
-  check(newest, newest.parent ? 2 : copies_of_kept(), "a new checkpoint");
+  // A save waits for the copies of a few small sets.
+  check(newest, newest.parent ? 2 : copies_of_kept(), "a new checkpoint", plan.lasting_bytes > 0);
   if (plan.settings.is_large) check_last_resort(job);
 }
 

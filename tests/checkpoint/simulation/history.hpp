@@ -18,6 +18,8 @@ class History final : Observer {
   void go_on(int saves);
   /// It saves so often, and ends well. Returns its newest checkpoint.
   Manifest stop_after(int saves);
+  /// The same with the finished shot in its care, behind its steps. It is not awaited.
+  Job& launch_survey(int saves);
   /// A job looks after the stores.
   void tend();
   /// The same with no checks. Returns how many calls changed anything.
@@ -50,11 +52,15 @@ class History final : Observer {
   JobPlan& plan = schedule.plan;
   std::int64_t pieces = 0;  ///< Of all checks.
   std::int64_t surplus = 0;
+  /// Called as each start of a shot has restored its checkpoint.
+  std::function<void(const Job&)> on_start = [](const Job&) {};
 
  private:
   /// Each rack or, with none, each row of under N/2 - 1 neighbours.
   std::vector<std::set<int>> harmless_losses() const;
-  void check(const Manifest& manifest, int copies_of_state, const char* what);
+  /// With `may_be_behind`, a kept array or a frame need only outlive one machine or one rack.
+  void check(const Manifest& manifest, int copies_of_state, const char* what,
+             bool may_be_behind = false);
   /// A large job must have an anchor, or an archived checkpoint, under eight saves back.
   void check_last_resort(const Job& job);
   /// Returns the furthest that it has whole.
@@ -65,7 +71,7 @@ class History final : Observer {
   void saved(const Job& job, double begun_s) override;
   void recalled(const Job& /*job*/, const SetId& /*part*/, bool /*found*/) override {}
   void archived(const Job& /*job*/) override {}
-  void finished(const Job& /*job*/) override {}
+  void finished(const Job& job) override;
   void refused(const Job& /*job*/, const Error& /*error*/) override {}
 
   int seed_;

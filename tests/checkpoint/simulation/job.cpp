@@ -247,10 +247,12 @@ void Job::resume() {
   for (const auto& retry : std::exchange(postponed_, {})) retry();
 }
 
-SetId Job::offer(std::int64_t step) {
+SetId Job::offer(std::int64_t step, std::int64_t more_bytes) {
   const SetId id{incarnation(), ++serial_, step};
   for (const auto& rank : ranks_) {
-    Coded coded{{rank->box}, {{}}, {to_bytes(Stamp{id, rank->box, Buffer(plan_.padding_bytes)})}};
+    Coded coded{{rank->box},
+                {{}},
+                {to_bytes(Stamp{id, rank->box, Buffer(plan_.padding_bytes + more_bytes)})}};
     // The other ranks get there a little later than rank 0.
     later(site_.now_s() + 2e-3, *rank,
           [&participant = rank->participant, step, coded] { participant.offer(step, coded); });
@@ -282,7 +284,7 @@ void Job::check_loaded(const SetId& id) const {
 }
 
 Task<> Job::extend_series(SeriesIndex& series, std::int64_t step) {
-  series.parts.push_back({offer(step), {step}});
+  series.parts.push_back({offer(step, plan_.lasting_bytes), {step}});
   co_await coordinator_->keep(series.parts.back().set, series.item,
                               plan_.settings.of_series(series));
   if (series.parts.size() <= plan_.most_parts) co_return;
@@ -310,6 +312,7 @@ Task<> Job::tend() {
   auto round = cluster.calls().ask_all(cluster.ranks(), join, cluster.deadline_s());
   co_await round;
   OtherRuns& others = coordinator_->other_runs();
+  others.list_again();
   while (others.has_unmaintained()) co_await others.maintain_next();
 }
 
@@ -352,6 +355,8 @@ Task<> Job::work() {
     check_loaded(kept.id);
   }
 
+  if (plan_.tends_others) coordinator_->tend_other_runs();
+  co_await coordinator_->begin_upkeep();
   std::int64_t step = newest() ? newest()->id().step : 0;
   Summary summary;
   if (newest()) summary.ledger = plan_.starts_over ? to_bytes(step) : newest()->summary.ledger;
@@ -361,7 +366,8 @@ Task<> Job::work() {
     const auto held = plan_.holds_commits ? std::optional(offer(step)) : std::nullopt;
     if (site_.chance(plan_.keep_rate)) {
       const Item snapshot = item_named(fmt::format("snapshot {}", site_.below(3)));
-      co_await coordinator_->keep(offer(step), snapshot, plan_.settings.of_kept());
+      co_await coordinator_->keep(offer(step, plan_.lasting_bytes), snapshot,
+                                  plan_.settings.of_kept());
     }
     if (plan_.has_series) co_await extend_series(series[0], step);
     if (plan_.finishes && save + 1 == plan_.saves) summary.ledger = to_bytes(kFinished);
@@ -373,6 +379,9 @@ Task<> Job::work() {
     note("saved " + set_name(newest()->id()));
     observer_.saved(*this, begun_s);
   }
+  co_await coordinator_->complete_other_runs();
+  co_await coordinator_->complete_own_copies();
+  co_await coordinator_->rest();
   if (plan_.doubts_archive) coordinator_->archiver().doubt_all();
   archived_ = co_await coordinator_->drain();
   if (archived_ && plan_.settings.has_archive && newest()) observer_.archived(*this);

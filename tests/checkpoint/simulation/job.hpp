@@ -46,6 +46,8 @@ struct JobPlan {
   bool reads_series = true;    ///< All of it, as it starts.
   bool starts_over = false;    ///< It gives up the steps that it has restored.
   std::int64_t padding_bytes = 0;  ///< In each piece.
+  std::int64_t lasting_bytes = 0;  ///< More of it, in those of kept arrays and frames.
+  bool tends_others = false;       ///< Behind its steps.
   double hung_after_s = 2;
   bool shared_out = false;
   bool cached_names = false;  ///< Every store is on NFS with its default options.
@@ -104,7 +106,7 @@ class Job {
   Task<> client();
   Task<> tend();
   Task<> work();
-  SetId offer(std::int64_t step);
+  SetId offer(std::int64_t step, std::int64_t more_bytes = 0);
   Task<> extend_series(SeriesIndex& series, std::int64_t step);
   void expect(const Item& item);
   void check_loaded(const SetId& id) const;

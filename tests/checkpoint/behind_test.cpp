@@ -1,0 +1,204 @@
+// A start or a save waits only for second copies. The others are made behind the steps, through any
+// faults, and are there when the job ends.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "simulation/history.hpp"
+
+namespace sbx::checkpoint::simulation {
+namespace {
+
+using Holders = History::Holders;
+
+/// So that a lost machine's copies take several waves, and no save waits for them.
+constexpr std::int64_t kLastingBytes = 150 << 10;
+
+const Job& await_end(History& history, Job& job) {
+  history.schedule.await(job);
+  job.kill();
+  if (!job.finished()) throw Violation{job.failure()};
+  return job;
+}
+
+/// Finishes one shot, and leaves another with large arrays and frames. Returns its checkpoint.
+Manifest begin_survey(History& history, std::int64_t bytes = kLastingBytes) {
+  history.plan.lasting_bytes = bytes;
+  history.finish_a_shot();
+  return await_end(history, history.launch_survey(4)).newest().value();
+}
+
+/// A machine is lost with its disk, and a spare takes its seat.
+void replace(History& history, std::size_t seat) {
+  history.site.machines[history.plan.machines[seat]].disk.wipe();
+  history.plan.machines[seat] = history.take_spare();
+}
+
+std::int64_t count_with(const Holders& holders, const Manifest& manifest, std::size_t copies) {
+  Retention listed;
+  retain(listed, manifest);
+  return std::ranges::count_if(holders, [&](const auto& piece) {
+    const SetId set = parse_piece_name(piece.first).value().set;
+    return piece.second.size() == copies && std::ranges::count(listed.pieces, set) > 0;
+  });
+}
+
+TEST(Behind, AStartAndItsSavesWaitForNoThirdCopy) {
+  History history(0, 8, 1);
+  const auto story = [&] {
+    const Manifest saved = begin_survey(history);
+    replace(history, 3);
+    const Holders before = history.holders();
+    history.on_start = [&](const Job& /*job*/) {
+      for (const auto& [name, machines] : history.holders()) {
+        if (parse_piece_name(name).value().set == saved.id()) continue;
+        EXPECT_EQ(machines, before.at(name)) << name;
+      }
+    };
+    // After a start that has saved nothing, the first save comes before them.
+    Job& fruitless = history.launch_survey(1);
+    history.site.run_until([&] { return fruitless.newest().has_value(); });
+    fruitless.kill();
+    Job& job = history.launch_survey(2);
+    history.site.run_until([&] { return job.newest() && job.newest()->parent == saved.id(); });
+    EXPECT_GT(count_with(history.holders(), job.newest().value(), 2),
+              std::ssize(saved.state().pieces));
+    EXPECT_GT(count_with(history.holders(), history.result(), 2), 0);
+    await_end(history, job);
+    history.check_result();
+  };
+  EXPECT_EQ(verdict(history.schedule, story), "");
+}
+
+TEST(Behind, LastCopiesComeFirst) {
+  for (int seed = 0; seed < 2; ++seed) {
+    History history(seed, 6, 2);
+    const auto story = [&] {
+      begin_survey(history, 4 * kLastingBytes);
+      replace(history, 1);
+      replace(history, 3);
+      const Manifest& result = history.result();
+      const Holders before = history.holders();
+      ASSERT_GT(count_with(before, result, 1), 0);
+      Job& job = history.launch_survey(1);
+      while (count_with(history.holders(), result, 1) > 0) {
+        ASSERT_FALSE(job.over());
+        history.site.run_for(0.005);
+      }
+      // Only a link that had no last copy to carry may have taken another piece.
+      EXPECT_LT(count_with(history.holders(), result, 3) - count_with(before, result, 3),
+                count_with(before, result, 2) / 2);
+      await_end(history, job);
+      history.check_result();
+    };
+    EXPECT_EQ(verdict(history.schedule, story), "") << "seed " << seed;
+  }
+}
+
+/// Cuts a job short within a second of its restore, while it is making copies.
+void cut_short(History& history) {
+  Site& site = history.site;
+  bool has_started = false;
+  history.on_start = [&](const Job& /*job*/) { has_started = true; };
+  Job& job = history.launch_survey(1000);
+  site.run_until([&] { return has_started || job.over(); });
+  history.on_start = [](const Job& /*job*/) {};
+  const int victim = history.plan.machines[site.below(history.plan.machines.size())];
+  site.run_for(site.uniform(0, site.chance(0.5) ? 0.3 : 1.5));
+  if (job.over()) throw Violation{job.failure()};
+  job.kill();
+  history.schedule.crash(static_cast<Crash>(site.below(3)), victim);
+}
+
+TEST(Behind, GoesOnThroughFaults) {
+  constexpr int kLosses = 6;
+  const char* wanted = std::getenv("SBX_SCHEDULES");
+  std::int64_t cut_while_behind = 0;
+  const int seeds = wanted != nullptr ? std::atoi(wanted) : 8;
+  for (int seed = 0; seed < seeds; ++seed) {
+    // The bit for an archive stays off.
+    History history(seed / 8 * 16 + seed % 8, 6 + seed % 4, kLosses);
+    const auto story = [&] {
+      begin_survey(history);
+      const std::size_t copies = history.plan.settings.is_large ? 4 : 3;
+      for (int loss = 0; loss < kLosses; ++loss) {
+        history.lose_one();
+        // The next loss comes as soon as it could take no piece of the finished shot.
+        for (int starts = 0; starts == 0 || count_with(history.holders(), history.result(), 1) > 0;
+             ++starts) {
+          if (starts == 30) throw Violation{"the mending does not get on"};
+          cut_short(history);
+          cut_while_behind += count_with(history.holders(), history.result(), copies - 1) > 0;
+        }
+      }
+      await_end(history, history.launch_survey(history.site.below(2)));
+      history.check_result();
+    };
+    EXPECT_EQ(verdict(history.schedule, story), "") << "seed " << seed;
+  }
+  EXPECT_GT(cut_while_behind, seeds * kLosses / 2);
+}
+
+TEST(Behind, GoesRoundADiskThatFailsMeanwhile) {
+  for (int seed = 0; seed < 3; ++seed) {
+    History history(seed, 7, 2);
+    const auto story = [&] {
+      begin_survey(history);
+      replace(history, 2);
+      const std::vector<int> machines = history.plan.machines;
+      history.on_start = [&](const Job& /*job*/) {
+        history.site.at(history.site.now_s() + 0.1 * (seed + 1), [&] {
+          history.site.machines[machines[2]].break_down(Breakdown::dead, history.site.now_s());
+          std::erase(history.plan.machines, machines[2]);
+        });
+      };
+      await_end(history, history.launch_survey(3));
+      history.check_result();
+    };
+    EXPECT_EQ(verdict(history.schedule, story), "") << "seed " << seed;
+  }
+}
+
+/// A run with one array that is too large to be read at a start. Returns the name of a piece of it.
+std::string keep_large_array(Schedule& schedule) {
+  schedule.plan.lasting_bytes = kBytesReadAtAStart;
+  schedule.plan.keep_rate = schedule.plan.saves = 1;
+  const Manifest saved = schedule.run().newest().value();
+  schedule.plan.keep_rate = 0;
+  return piece_name({saved.sets.back().id, 0});
+}
+
+TEST(Behind, AStartFallsBackPastAnArrayThatItsForerunnerFoundLost) {
+  Schedule schedule(1, 4, 0);
+  schedule.plan.settings.is_large = true;
+  schedule.plan.saves = 1;
+  const SetId anchor = schedule.run().newest().value().id();
+  const std::string name = keep_large_array(schedule);
+  schedule.plan.saves = 2;
+  const SetId newest = schedule.run().newest().value().id();
+  for (Volume& volume : schedule.site().machines) volume.disk.damage(name);
+
+  class : public Observer {
+    void started(const Job& /*job*/) override {}
+    void saved(const Job& /*job*/, double /*begun_s*/) override {}
+    void recalled(const Job& /*job*/, const SetId& /*part*/, bool /*found*/) override {}
+    void archived(const Job& /*job*/) override {}
+    void finished(const Job& /*job*/) override {}
+    void refused(const Job& /*job*/, const Error& /*error*/) override {}
+  } nobody;
+  schedule.plan.saves = 0;
+  Job first(schedule.site(), schedule.plan, nobody);
+  schedule.await(first);
+  EXPECT_EQ(first.newest().value().id(), newest);
+  EXPECT_THAT(first.failure(), testing::HasSubstr("no good copy"));
+  first.kill();
+  Job second(schedule.site(), schedule.plan, nobody);
+  schedule.await(second);
+  EXPECT_EQ(second.failure(), "");
+  EXPECT_EQ(second.newest().value().id(), anchor);
+}
+
+}  // namespace
+}  // namespace sbx::checkpoint::simulation

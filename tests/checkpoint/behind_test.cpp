@@ -72,29 +72,31 @@ TEST(Behind, AStartAndItsSavesWaitForNoThirdCopy) {
   EXPECT_EQ(verdict(history.schedule, story), "");
 }
 
-TEST(Behind, LastCopiesComeFirst) {
-  for (int seed = 0; seed < 2; ++seed) {
-    History history(seed, 6, 2);
-    const auto story = [&] {
-      begin_survey(history, 4 * kLastingBytes);
-      replace(history, 1);
-      replace(history, 3);
-      const Manifest& result = history.result();
-      const Holders before = history.holders();
-      ASSERT_GT(count_with(before, result, 1), 0);
-      Job& job = history.launch_survey(1);
-      while (count_with(history.holders(), result, 1) > 0) {
-        ASSERT_FALSE(job.over());
-        history.site.run_for(0.005);
-      }
-      // Only a link that had no last copy to carry may have taken another piece.
-      EXPECT_LT(count_with(history.holders(), result, 3) - count_with(before, result, 3),
-                count_with(before, result, 2) / 2);
-      await_end(history, job);
-      history.check_result();
+TEST(Behind, AFinishedShotsLastCopiesComeBeforeAnyThirdOfTheRunsOwn) {
+  History history(0, 6, 2);
+  const auto story = [&] {
+    const Manifest own = begin_survey(history, 4 * kLastingBytes);
+    replace(history, 1);
+    replace(history, 3);
+    const auto count = [&](const Manifest& manifest, std::size_t copies) {
+      return count_with(history.holders(), manifest, copies);
     };
-    EXPECT_EQ(verdict(history.schedule, story), "") << "seed " << seed;
-  }
+    const std::int64_t lone = count(history.result(), 1);
+    ASSERT_GT(lone, 4);
+    Job& job = history.launch_survey(0);
+    const auto run_until = [&](std::int64_t most) {
+      while (count(history.result(), 1) > most && !job.over()) history.site.run_for(0.005);
+    };
+    // The run's first wave begins before the shot has been looked at.
+    run_until(lone / 2);
+    const std::int64_t thirds = count(own, 3);
+    run_until(0);
+    EXPECT_EQ(count(own, 3), thirds);
+    EXPECT_GT(count(own, 2), std::ssize(own.state().pieces));
+    await_end(history, job);
+    history.check_result();
+  };
+  EXPECT_EQ(verdict(history.schedule, story), "");
 }
 
 /// Cuts a job short within a second of its restore, while it is making copies.

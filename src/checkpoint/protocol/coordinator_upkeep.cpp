@@ -58,7 +58,7 @@ Task<> Coordinator::complete_own_copies() {
   auto rest = replicas_.mend(lasting_sets());
   co_await rest;
   // Extra copies that have filled the disks must give way to a record, which the next start needs.
-  if (!cluster_.suspects().empty() && !ended_archived_) co_await rewrite_roster(cluster_, roster_);
+  if (replicas_.has_made_copies() && !ended_archived_) co_await rewrite_roster(cluster_, roster_);
 }
 
 Task<> Coordinator::complete_other_runs(double most_s) {

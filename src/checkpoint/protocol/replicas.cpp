@@ -301,6 +301,7 @@ Task<> Replicas::replace_copies(std::vector<Held>& sets, std::vector<Need> needs
     co_await work;
   }
   replaced_ += replaced;
+  has_made_copies_ |= replaced > 0;
 }
 
 Task<std::optional<Error>> Replicas::repair(std::vector<Held> sets, Scope scope) {

@@ -59,6 +59,8 @@ class Replicas {
   void mend_behind(std::vector<SetId> ids, std::function<bool()> must_wait);
   /// Ends once those copies are made, or cannot be. One task at a time may await it.
   Task<>& mended() { return behind_; }
+  /// Whether it has replaced any copy in this start.
+  bool has_made_copies() const { return has_made_copies_; }
   /// How long that will take, at the pace so far.
   double expected_mending_s() const;
 
@@ -130,6 +132,7 @@ class Replicas {
   std::int64_t replaced_ = 0;
   double added_cost_ = 0;
   double growth_ = 1;
+  bool has_made_copies_ = false;
   bool met_damage_ = false;
   bool has_lost_copy_ = false;
   SetId scrubbed_;  ///< The last.

@@ -68,6 +68,7 @@ Task<> Replicas::mend_in_waves(std::function<bool()> must_wait) {
       backlog_ = backlog_of(behind_ids_);
       step = std::max(step, std::ranges::max(ids).step);
       copies += co_await mend_wave(ids, waves, spent);
+      has_made_copies_ |= copies > 0;
       bytes_s_ = waves.bytes_s();
     }
     Event event("copies_mended", step);

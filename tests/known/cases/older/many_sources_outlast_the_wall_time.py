@@ -1,11 +1,11 @@
-"""An exploding reflector for `sbx-wave`: 102,400 sources, one at each node of a dipping plane, with wall_time_limit_s = 9.
+"""An exploding reflector for `sbx-wave`: 313,600 sources, one at each node of a dipping plane, with wall_time_limit_s = 9.
 
 Right: the job exits with 75 by about its limit, as it did with 0.6. With `control` the positions are "nearest", which need no tails.
 """
 from nodes import *
 from launch import WAVE
 
-SIDE, LIMIT_S = 320, 9
+SIDE, LIMIT_S = 560, 9
 sources = ",\n".join(f"{{ position_m = [{20 * i}, {20 * j}, {20 * (4 * i // SIDE)}], peak_hz = 10, delay_s = {0.15 + 1e-4 * i:.4f}, amplitude = 1e9 }}"
                      for i in range(SIDE) for j in range(SIDE))
 (work / "run.toml").write_text(f"""grid = [{SIDE}, {SIDE}, 4]

@@ -242,6 +242,12 @@ TEST(SourceListOnOtherBoxes, ASourceThatHadNoEffectIsRefusedIfItHasOneNow) {
     job.next();
     Spring spring(exact_for(kSteps, &folder), is_restart ? 1 : 0);
     spring.faint_gain = is_restart ? 1 : 0;
+    // At either end of the list, the first start would see that it does nothing.
+    spring.edit = [](std::int64_t /*n*/, auto& amplitudes) {
+      amplitudes.insert(amplitudes.begin(), 8, 0.0);
+      amplitudes.resize(20);
+    };
+    spring.solver.advance = [own = spring.solver.advance](auto all) { own(all.subspan(8)); };
     EXPECT_THAT(spring.run_to(1200), HasSubstr(is_restart ? "another problem" : "stopped"));
   }
 }

@@ -5,9 +5,12 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import pytest
 
+from bench.machines import remedies
 from bench.machines.__main__ import stage_table
 from bench.machines.counters import TICKS
+from bench.machines.flow import Design, Times, play
 from bench.machines.phases import Machines, Phase, phase_table
 from bench.machines.record import last_steps
 from bench.rig import BUILD
@@ -71,3 +74,17 @@ def test_idle_time_is_put_down_to_its_cause(tmp_path: Path) -> None:
     assert shares == [{"Waiting: round trips, %": "100"},
                       {"Computing, %": "50", "Waiting: busier machines, %": "50"},
                       {"Waiting: own link, %": "50", "Waiting: busier machines, %": "50"}]
+
+
+def test_the_replay_s_step_is_the_slow_machine_s_until_that_gets_less_to_do() -> None:
+    slowness = np.ones((40, 4, 4))
+    slowness[:, 1, 2] = 2
+    times = Times(home=20 * slowness, owner=60 * slowness, hub=30 * slowness)
+
+    def step_ms(of: Times) -> float:
+        return float(play(of, Design(hop_ms=0, link_ms=0, sum_ms=0))[0][-1])
+
+    assert step_ms(times) == pytest.approx(220)
+    assert step_ms(remedies.dealt(times, remedies.Deal(8, 16, 1, 1.5))) == pytest.approx(160)
+    assert step_ms(remedies.with_spares(times, slowness[0], 1)[0]) == pytest.approx(110)
+    assert 110 < step_ms(remedies.fitted(times, slowness[0])) < 160

@@ -87,3 +87,29 @@ The gain is at most one save in each restart. It has been tested on `Interval` a
 
 A save's own tests were left as they are. On one host, with a save in 100 steps, a save cost 12 plain steps of CPU time: 5.5 for the sum's test, 4.6 for the piece and 1.7 for the comparison.
 One trial for both tests would spare about 0.5, and each of the others needs a new design.
+
+## A loss every 210 s
+
+The real `Interval` was driven by a **simulation** of the run on 480 machines: 50,000 steps of 0.54 s, and a save that is confirmed as long after its pause as that took. Losses come at random, or evenly within a tenth. Each figure is the time in steps that count, in percent, over 20 seeds.
+
+| Losses | Restart; save, s | The rule of 0.7 | Now | The best fixed interval |
+| --- | --- | --- | --- | --- |
+| Random | 60; 7 | 53.9 | 53.8 | 55.4 |
+| | 60; 4 | 59.2 | 59.2 | 60.2 |
+| | 35; 7 | 60.9 | 60.9 | 62.5 |
+| | 35; 4 | 66.8 | 66.7 | 67.8 |
+| Even | 60; 7 | 47.6 | 48.6 | 51.5 |
+| | 60; 4 | 52.9 | 54.2 | 55.7 |
+| | 35; 7 | 56.3 | 57.5 | 62.8 |
+| | 35; 4 | 64.3 | 64.4 | 66.9 |
+
+So the rule loses little, and the restart and the save decide. Under even losses the best fixed interval puts a save just before each, which no rule can count on. The real run had 37%, since it also had its looks, slow first steps and other faults.
+
+| Change | Result |
+| --- | --- |
+| **A start that has timed no save takes it for nine steps, not four** | Kept. On 128 machines the first save after a loss had come after 25 s |
+| **On 64 machines or more, their number shortens the interval after any start** | Kept. It had needed checks of 30 s, so a restart for other seats, or the user's resume, went back to 600 s |
+| Add the checks and the lost steps to `M` | From -0.7 to +3.4 for even losses, and at most 0.1 for random ones. Not kept |
+| Only one early save after a start that saved nothing | 0.3 to 0.4 for random losses. Not kept: a burst of failures needs the later ones |
+
+Before its first failure a run on 128 machines still saves about every 280 s, and one such run lost 160 steps by that. It happens once in a run.

@@ -19,8 +19,8 @@ struct StepRate {
 /// The time from one save to the next: Young's `sqrt(2 C M)`, for a save's cost `C` and the mean
 /// time `M` between the run's failures, and never more than the user's. While failures have come
 /// but give no rate, a start saves early, and then each time it has grown half as old again. Dear
-/// checks are saved at once, and `M` then goes by the number of machines, or after a failure by the
-/// start's own age. See journal/youngs-rule.md.
+/// checks are saved at once. After those, or on many machines, `M` goes by their number, or after a
+/// failure by the start's own age. See journal/youngs-rule.md.
 class Interval {
  public:
   /// `every_s` of 0 means not by the clock. The others are those of `FailedStarts`.

@@ -49,6 +49,9 @@ The CPU times are one rank's, in a save of about 200 ms. The codec's are from di
 
 The second run of the new code had slower plain steps, on a busier host, which flatters it. **So one host has 9.9 for 11.4, and misses the target.**
 
+On 128 machines, two short runs with other changes of 0.8 had five saves with no look beside them, all in the first 190 steps. They took 2.6 to 3.4 s, or **4.9 to 7.2 plain steps.**
+Those steps took 0.39 to 0.66 s, since early ones send more. The 3.6 s above was on other machines, so it is no control. A look with its sum still took 8 to 14 steps, and a run of 50,000 has six.
+
 ## What lost, or was not built
 
 | Idea | Why not |

@@ -5,6 +5,7 @@ Written by a model. These come between the restore and the first real step. [The
 ## What is left without that list
 
 On 132 machines a warm restart's checks took 16.2 s, of which 13.9 were the list. The solver's signature and local steps took 1.5, and the energy 0.6.
+With all that follows, one restart's checks took 2.3 s on another set of 132 machines, which were slower.
 
 A shim around MPI listed rank 0's collectives in a restart of the main job: 216^3 cells, 32 sources, 50,000 steps and 32 ranks on four one-core machines. One machine was destroyed after the first save. A plain step took about 0.047 CPU seconds. Each column is one run, on a loaded host.
 

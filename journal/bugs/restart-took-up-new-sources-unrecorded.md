@@ -10,4 +10,11 @@ Now it too renews them if an `advance` has other amplitudes or places in any ste
 
 My first fix replaced only each step's sum. A source that the store knew as silent would then have counted as 1 at any amplitude, and a user's resume would have refused its onset.
 
-Cost: one analysis of the steps, about 50 test steps, for each such edit. Test: `SourceList.TheStoreLearnsOfAmplitudesThatARestartHasTakenUp`.
+A second model tester found two more ways to the same wrong answer, and a false refusal.
+
+| Script | Cause | Fix |
+| --- | --- | --- |
+| `shorter_restart_leaves_an_edit_unrecorded`, 60% off, and `longer_restart_is_refused_later` | An exact restart with another count of steps passed on the stored steps alone, and kept the old sums | It takes the whole analysis |
+| `muted_source_leaves_an_edit_unrecorded`, 25% off | The body had zeroed a spent source, so the list was no longer that of the stored steps, and nothing was renewed | The store drops its sums from the first step that differs. The start at the run's end renews them. A user's resume before that needs a fingerprint |
+
+Cost: one analysis of the steps, about 50 test steps, for each such edit. Tests: `SourceList.TheStoreLearnsOfAmplitudesThatARestartHasTakenUp` and `SourceList.NoOtherTableGetsTheResultOfAnEditThatARestartHasTakenUp`.

@@ -199,6 +199,33 @@ TEST_F(SourceList, TheStoreLearnsOfAmplitudesThatARestartHasTakenUp) {
   EXPECT_EQ(start(2, kSteps), "");
 }
 
+TEST_F(SourceList, NoOtherTableGetsTheResultOfAnEditThatARestartHasTakenUp) {
+  enum class Company : std::uint8_t { fewer_steps, more_steps, mute };
+  for (const Company company : {Company::fewer_steps, Company::more_steps, Company::mute}) {
+    const Folder own;
+    const auto start = [&](bool is_edited, std::int64_t last) {
+      Options options = next_start();
+      options.checkpoint = {.folder = own.path};
+      // NOLINTNEXTLINE(concurrency-mt-unsafe): no run is open.
+      if (last == kSteps) setenv("SBX_JOB", is_edited ? "second job" : "third job", 1);
+      Spring spring(options);
+      if (is_edited && company != Company::mute)
+        spring.solver.last_step = kSteps + (company == Company::fewer_steps ? -100 : 100);
+      spring.edit = [&](std::int64_t n, auto& amplitudes) {
+        if (is_edited && n == 1803) amplitudes[0] += 0.01;
+        if (company == Company::mute && spring.last_output > 1300 && n < 300) amplitudes[1] = 0;
+      };
+      return spring.run_to(last);
+    };
+    EXPECT_EQ(start(false, 1200), "stopped");
+    EXPECT_EQ(start(true, 2100), "stopped");
+    EXPECT_THAT(start(false, kSteps), HasSubstr(company == Company::mute ? "cannot tell" : "1803"));
+    if (company != Company::mute) {
+      EXPECT_EQ(start(true, kSteps), "");
+    }
+  }
+}
+
 TEST_F(SourceList, SourcesThatTheBodyTurnsOffAreNoEditAndNoStepIsTakenAgain) {
   const auto with_mute = [](Spring& spring) {
     spring.edit = [&spring](std::int64_t /*n*/, auto& amplitudes) {

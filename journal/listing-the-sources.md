@@ -1,6 +1,6 @@
 # Listing the sources at a restart
 
-Written by a model. The code is `src/verify/source_watch`, and the tests are in `tests/run/source_list_test.cpp`.
+Written by a model. The code is `source_watch` and `late_sources` in `src/verify`, and the tests are in `tests/run/source_list_test.cpp`.
 
 ## The problem
 

@@ -33,7 +33,7 @@ A user's resume, a finished run, and a run whose sources may come from another r
 What has changed is when a refusal comes. An edit of a few stored steps is refused at the end, and one rank's edit of a later step just before that step.
 A body may change what `sources` gives for past steps, so [a new start judges a late difference](bugs/muted-source-and-the-last-list.md).
 
-Among the steps I force no such start, since it would lose what the body has set. There the run is refused only if a step to come and a restored one both differ, while the sample does not. Otherwise it goes on, and the new start comes at its end.
+Among the steps I force no such start, since it would lose what the body has set. There the run is refused only if a step to come and a restored one both differ, while the sample does not. Otherwise it goes on, the store drops its sums from the first step that differs, and the new start comes at the end.
 So a body that rewrites both a step to come and an unsampled past one is now refused after a restart. Any later restart would have lost its change.
 
 ## What it gains
@@ -57,6 +57,8 @@ The job is `sbx-wave` on 128 x 128 x 4 cells with 16,384 sources, 50,000 steps a
 
 It costs one more call of `sources` for each step that a restarted job takes, and a background sum of 32 numbers in every 16 steps. The start that ends the run makes one whole list, and first saves its last step if nothing else has.
 A `sources` that must replay from step 0 to go back does so every 16 steps, where it did so at each save.
+
+The main job on 108^3 cells took 2,400 steps with three ranks killed, once with a move to fewer machines. Its traces were at 0.05 of their limit, and its verdict was `balanced`.
 
 ## What lost
 

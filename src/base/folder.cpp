@@ -98,4 +98,15 @@ void sync_folder(const std::filesystem::path& folder) {
   throw std::system_error(code, std::generic_category(), "cannot sync " + folder.string());
 }
 
+std::error_code settled(const std::error_code& error, const fs::path& path) {
+  if (error.value() != ESTALE || !path.has_relative_path()) return error;
+  std::error_code above;
+  for (fs::directory_iterator entry(fs::absolute(path).parent_path(), above);
+       !above && entry != fs::directory_iterator(); entry.increment(above)) {
+    if (entry->path().filename() == path.filename()) return error;
+  }
+  if (above && settled(above, fs::absolute(path).parent_path()).value() != ENOENT) return error;
+  return std::make_error_code(std::errc::no_such_file_or_directory);
+}
+
 }  // namespace sbx::base

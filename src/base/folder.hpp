@@ -23,6 +23,10 @@ std::string why_exposed(const std::filesystem::path& store);
 void make_folders(const std::filesystem::path& folder,
                   const std::filesystem::path& store = given_store());
 
+/// NFS gives ESTALE for what another host has removed, but also for all on a mount that is lost.
+/// So it becomes ENOENT only where a folder above can be read, and lacks the name.
+std::error_code settled(const std::error_code& error, const std::filesystem::path& path);
+
 /// Whether the disk is full, has failed or is cut off, so that another machine may do.
 inline bool is_disks_fault(std::error_code error) {
   constexpr std::array kFaults{ENOSPC, EDQUOT, EIO, ESTALE, ESHUTDOWN, ENOTCONN, ETIMEDOUT};

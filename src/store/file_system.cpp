@@ -24,18 +24,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// NFS gives ESTALE for what another host has removed, but also for all on a mount that is lost.
-/// So it becomes ENOENT only where a folder above can be read, and lacks the name.
-std::error_code settled(const std::error_code& error, const Path& path) {
-  if (error.value() != ESTALE || !path.has_relative_path()) return error;
-  std::error_code above;
-  for (fs::directory_iterator entry(fs::absolute(path).parent_path(), above);
-       !above && entry != fs::directory_iterator(); entry.increment(above)) {
-    if (entry->path().filename() == path.filename()) return error;
-  }
-  if (above && !is_gone(settled(above, fs::absolute(path).parent_path()))) return error;
-  return std::make_error_code(std::errc::no_such_file_or_directory);
-}
+using base::settled;
 
 /// For a call that throws its own errors about `path`.
 template <class Call>

@@ -283,6 +283,25 @@ def test_a_lost_mount_is_the_machines_fault(tmp_path: Path, error: str) -> None:
     assert "cannot write in --out" in result.stderr
 
 
+def test_a_stale_mount_is_not_taken_for_another_job(tmp_path: Path) -> None:
+    (tmp_path / "stale.c").write_text(f"""#include <errno.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        long syscall(long, ...);
+        static int is_stale;
+        int openat(int at, const char* path, int flags, unsigned mode) {{
+          if (is_stale && strstr(path, "{tmp_path}")) return errno = ESTALE, -1;
+          return syscall(SYS_openat, at, path, flags, mode);
+        }}
+        int open(const char* path, int flags, unsigned mode) {{
+          is_stale |= strstr(path, ".staging-") && strstr(path, "traces");
+          return openat(-100, path, flags, mode);
+        }}""")
+    subprocess.check_call(["cc", "-shared", "-fPIC", "stale.c", "-o", "stale.so"], cwd=tmp_path)
+    mpirun(["env", f"LD_PRELOAD={tmp_path}/stale.so", BUILD / "bin/sbx-wave",
+            write_run(tmp_path, small_shot()), "--out", tmp_path / "out"], (1,), HALTED)
+
+
 def test_each_folder_of_parts_lies_beside_its_list(tmp_path: Path) -> None:
     run = write_run(tmp_path, small_shot(snapshot_file_limit_gb=1e-5, **SAVING))
     out = tmp_path / "out"

@@ -23,8 +23,8 @@ from tests.faults.harness.problem import FRAMES, SERIES_BOUND, TOLERANCE
 from tests.faults.harness.trial import Trial
 
 LINGER_S = 20
-OF_THE_PROBLEM = tuple(b"sbx.identity." + name
-                       for name in (b"answer", b"steps", b"start", b"probes", b"receivers"))
+OF_THE_PROBLEM = tuple(b"sbx.identity." + name for name in (
+    b"answer", b"steps", b"step_parts", b"start", b"start_parts", b"probes", b"receivers"))
 MUST_COUNT = ("saves", "durable reports", "exchanges", "blocks by value", "copies read", "states")
 
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-On [480 machines](the-large-run.md) a late step took 541 ms, and a middle machine's own time was 271. We asked what would close that gap, replayed real logs before building, and kept only what gained a tenth on separate machines.
+On [480 machines](the-large-run.md) a late step took 541 ms, and a middle machine's own time was 271. We asked what would close that gap, replayed real logs before building, and meant to keep only what gained a tenth on separate machines. **Nothing did, so the step is as it was.** We mended [one bug of fitted boxes](bugs/fitted-boxes-bent-their-rows.md) on the way.
 
 **The step is the time of whichever machine is slowest in it.** That machine hardly waits, so no order of work and no weaker coupling can gain much. Only less work on its own box does, and nothing that we found does that within a start.
 
@@ -72,7 +72,7 @@ The slowest machine had already shed all its hubs. It still sent 1.19 MB of a mi
 
 ## What was tried on separate machines
 
-The variants took turns within one run, so that they met the same hosts: deals every 60 steps, and the others every 4. `turns.patch` has them as in the last run, on the commit that added it. The errors are standard errors, and too low, since stalls come in runs.
+The variants took turns within one run, so that they met the same hosts: deals every 60 steps, and the others every 4. [turns.patch](the-tail/turns.patch) has the trace, the deal, the naps, the early sum and the quicker clock, with the last two taking turns. The errors are standard errors, and too low, since stalls come in runs.
 
 | Change, by itself | Mean step without it, ms | With it | Why it lost |
 | --- | --- | --- | --- |
@@ -81,7 +81,33 @@ The variants took turns within one run, so that they met the same hosts: deals e
 | No pacing in the star | 313 ± 8; in early steps 455 | 311; 478 | The pacer holds only machines that are ahead |
 | Naps of 2 ms, which were 90 a step in place of 330 | 313 ± 8 | 330 | The worker saved 5 ms of CPU, but a waiting machine's CPU is free, and each hop got longer |
 | No naps | 313 ± 8 | 325 | The hosts stole twice as much |
-| All cosines first, so that the sum starts early | 374 and 351, in two starts | 371 and 324 | 4% in the mean, as replayed |
+| All cosines first, so that the sum starts early | 374, 351 and 442, in three starts | 371, 324 and 424 | 4% in the mean, as replayed, and each within its error of about 20 |
+| The pacer's clock at 0.85 of the link's timed speed, with the same window | 442, in early steps | 436 ± 21 | Parcels were held for 84 ms in place of 123, but not those that the step waited for |
+
+## Boxes from the last starts' timings
+
+Boxes are fitted to measured steps only after six readings **in one start.** That took 210 s on 512 ranks, and needs about 570 on 4,096. So a job that loses a machine every 210 s never gets them, though each loss does give the slowest machines' seats to spares.
+[readings.patch](the-tail/readings.patch) keeps the last four readings in the notes, and lets any restart fit the boxes to them. It changes only the choice of boxes, so it detects no less.
+
+| Choice | Why |
+| --- | --- |
+| Each reading judges the cuts that the others suggest | On `fitted.npz`, cuts that were judged by their own readings promised 20 to 23%. Judged fairly they gave -4 to 2%, so every loss would have paid for new boxes in vain |
+| That gain must be a fifth | At a tenth, simulated jobs with spares took 4 to 6% longer, for 33 to 42 new cuts |
+| The noted step shrinks when spares take the slowest seats | Else the rest seem to wait for their links |
+| Spares go by the present start's readings alone | With older ones, or by the time on the fitted box, simulated jobs took up to 3% longer |
+
+The patch's tests simulate 50,000 steps on 128 machines, with a loss after each 175 s of steps, two readings in each start, and 135 steps for new boxes. They leave out the deal and the stalls.
+
+| The machines' slowness | The whole job's gain |
+| --- | --- |
+| Lasts | 1.26 to 1.91 times, in four seeds |
+| Partly lasts; with four spares | 1.13; 1.01 |
+| Fades as we measured; with four spares | 1.01; 0.98 |
+
+On the rig, with three of 16 machines throttled, the restart after a killed rank gave them thin boxes. The run ended `balanced`, with its traces at 0.05 of their limit.
+
+**On separate machines it never acted, in two runs with no spares.** One was the set with stalls, where the replay shows no gain for boxes. In the other, ten machines also ran a busy loop. They shed their hubs, and then took only 1.2 times the median's time; a replay of that run gives new boxes 4%.
+So it was right to decline both times, and it has shown no gain. It would have acted on `even.npz`, where the fair gain is 0.23. We left it out. It is for a cluster whose machines differ for good.
 
 ## Plain CPU
 
@@ -90,10 +116,11 @@ A profile of 16 machines on one host has no function over 5.1%. The kernel took 
 ## Wrong guesses
 
 - On 480 machines the busiest sent as many bytes as the others, so we took the deal for dead. It was alive: answers are only a fifth of what a machine sends.
+- We took one fit for a lasting gain, since the first simulation's speeds never changed. With the measured drift, our first design lost 3 to 4%: after two refits that had not yet paid, it kept stale boxes for hours.
 - The first replay let a hub along y wait for pieces along x. It matched the step, and gave no wait for the sum at all. So a replay must match the waits too.
 
 ## What stands in the way
 
-Where the hosts stall a different machine in each step, the step is twice the middle machine's time, and no seat helps. Hubs that cost nothing would leave 1.8 times.
+Where the hosts stall a different machine in each step, the step is twice the middle machine's time, and no seat helps. That is what our second set of machines was like. Hubs that cost nothing would leave 1.8 times.
 Where slowness lasts for minutes, fresh boxes help, but a restart on other boxes takes 27 s more for its checks.
-If the launcher could exchange the seats of two machines that both have ranks, thin boxes could follow the slow machines with no new checks. A simulation puts that at 1.05 to 1.3 times. It needs a change to the vote, and was not built.
+If the launcher could exchange the seats of two machines that both have ranks, thin boxes could follow the slow machines with no new checks. With new boxes for nothing, the simulation gains 1.04 to 1.33 times. It needs a change to the vote, and was not built.

@@ -108,7 +108,8 @@ So the rule loses little, and the restart and the save decide. Under even losses
 | Change | Result |
 | --- | --- |
 | **A start that has timed no save takes it for nine steps, not four** | Kept. On 128 machines the first save after a loss had come after 25 s |
-| **On 64 machines or more, their number shortens the interval after any start** | Kept. It had needed checks of 30 s, so a restart for other seats, or the user's resume, went back to 600 s |
+| **On 64 machines or more, their number shortens the interval after any start** | Kept. It had needed checks of 30 s, so a restart for other seats, or the user's resume, went back to 600 s. Its first form took a save for free until steps had been timed, and so also in a start that only audits |
+| **An audit's time counts for `M`, and its saves' whole wait for `C`** | Kept. After two losses, the audit of 190 steps on 128 machines had saved every 12.5 s, for 4 s each, since no step was added to `M`. By the formula the interval now grows to 33 s in 180 s. It was not timed |
 | Add the checks and the lost steps to `M` | From -0.7 to +3.4 for even losses, and at most 0.1 for random ones. Not kept |
 | Only one early save after a start that saved nothing | 0.3 to 0.4 for random losses. Not kept: a burst of failures needs the later ones |
 

@@ -279,10 +279,19 @@ TEST(Interval, ManyMachinesShortenItAlsoAfterQuickChecks) {
     Interval interval(600);
     interval.note_machines(1000);
     interval.note_first_step(10, are_saved);
+    EXPECT_EQ(interval.after_s(-10, 0, {.step = 240, .is_stepping = true}), 600);
     EXPECT_NEAR(interval.after_s(-10, 0, {250, 10, 10}), 10 + std::sqrt(2 * 9 * 1010), 1e-9);
     interval.note_pause(5);
     EXPECT_NEAR(interval.after_s(190, 0, {250, 10, 10}), std::sqrt(2 * 5 * 1200), 1e-9);
   }
+}
+
+TEST(Interval, GrowsThroughAnAudit) {
+  Interval interval(600, 0, 0, {3, 68});
+  interval.note_machines(128);
+  EXPECT_EQ(interval.after_s(0, 0, {.step = 190}), 600);
+  interval.note_pause(5);
+  EXPECT_NEAR(interval.after_s(0, 0, {190, 4, 2, false, 105}), std::sqrt(2 * 5 * 100), 1e-9);
 }
 
 TEST(Interval, IsASecondAtMostAfterAStartThatSavedNothing) {

@@ -44,14 +44,16 @@ Interval::Interval(double every_s, std::int64_t failures, std::int64_t fruitless
       failure_steps_(std::move(failure_steps)) {}
 
 double Interval::after_s(double age_s, double longest_save_s, const StepRate& rate) const {
+  const bool has_steps = rate.timed_steps > 0 || rate.is_stepping;
   double wanted_s = std::max(first_s_, age_s / 2);
   if (failure_steps_.size() > (machines_ >= kManyMachines ? 0 : 1) && longest_s_ < kNever &&
-      (rate.timed_steps > 0 || rate.is_stepping)) {
+      has_steps) {
     // Every start repeats such checks, so a save would spare none of their time.
     const double repeated_s = age_s < 0 && are_checks_saved_ ? checks_s_ : 0;
     const double by_rate_s = rate.timed_steps > 0 ? repeated_s + by_youngs_rule_s(rate) : kNever;
     wanted_s = std::min(by_rate_s, was_fruitless_ ? wanted_s : kNever);
-  } else if ((checks_s_ >= kDearChecks_s || machines_ >= kManyMachines) && longest_s_ < kNever) {
+  } else if ((checks_s_ >= kDearChecks_s || (machines_ >= kManyMachines && has_steps)) &&
+             longest_s_ < kNever) {
     wanted_s = std::min(wanted_s, after_dear_checks_s(age_s, rate));
   }
   return std::min(longest_s_, std::max(wanted_s, 2 * longest_save_s));
@@ -64,7 +66,7 @@ double Interval::by_youngs_rule_s(const StepRate& rate) const {
   const auto failures = static_cast<double>(failure_steps_.size() - (has_all ? 0 : 1));
   const double step_s = rate.timed_s / static_cast<double>(rate.timed_steps);
   const double between_s =
-      step_s * std::max(static_cast<double>(rate.step) - first, 0.0) / failures;
+      (step_s * std::max(static_cast<double>(rate.step) - first, 0.0) + rate.tested_s) / failures;
   return std::max(std::sqrt(2 * save_cost_s(rate) * between_s), kFirst_s / failures);
 }
 
@@ -75,8 +77,10 @@ double Interval::after_dear_checks_s(double age_s, const StepRate& rate) const {
                            (is_calm ? kLifeOfMachine_s / static_cast<double>(machines_) : 0);
   const double wanted_s = std::sqrt(2 * save_cost_s(rate) * between_s);
   if (age_s >= 0) return wanted_s;
-  return are_checks_saved_ || checks_s_ < kDearChecks_s ? checks_s_ + std::max(wanted_s, kFirst_s)
-                                                        : 0;
+  if (!are_checks_saved_ && checks_s_ >= kDearChecks_s) return 0;
+  // Until its steps have been timed, a save would seem to cost nothing.
+  if (rate.is_stepping && rate.timed_steps == 0) return kNever;
+  return checks_s_ + std::max(wanted_s, kFirst_s);
 }
 
 double Interval::save_cost_s(const StepRate& rate) const {

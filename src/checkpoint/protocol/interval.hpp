@@ -14,6 +14,7 @@ struct StepRate {
   std::int64_t timed_steps = 0;
   double timed_s = 0;
   bool is_stepping = false;  ///< Then some steps will soon have been timed.
+  double tested_s = 0;       ///< In an audit or a verdict, since the last step.
 };
 
 /// The time from one save to the next: Young's `sqrt(2 C M)`, for a save's cost `C` and the mean

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "checkpoint/host/first_sight.hpp"
-#include "checkpoint/host/machines.hpp"
 #include "checkpoint/protocol/fence.hpp"
 #include "pulse/pulse.hpp"
 
@@ -32,20 +31,19 @@ struct Outcome {
 Session::Session(MPI_Comm comm, const Environment& environment)
     : comm_(comm),
       host_(comm_, environment.roots[Place::archive]),
-      gathered_(gather_machines(comm_)),
-      participant_(host_, comm_.rank(), find_roots(comm_, host_, gathered_, environment),
-                   environment.disk_patience_s),
+      job_(find_machines(comm_, host_, environment)),
+      participant_(host_, comm_.rank(), job_.roots, environment.disk_patience_s),
       settings_(environment.settings),
+      machines_(job_.machine_count),
       visited_s_(host_.now_s()),
       step_began_s_(visited_s_),
       hook_([this] { return progress(); }) {
-  machines_ = comm_.all_reduce(std::ssize(gathered_), MPI_MAX);
   settings_.is_large = settings_.copies > 1 &&
                        machines_ >= std::max<std::int64_t>(environment.large_from, kGroupSize);
   settings_.first_owner = FirstSight::take(environment.roots[Place::out]);
   if (comm_.rank() != 0) return;
   coordinator_ =
-      std::make_unique<Coordinator>(host_, participant_, Placement(gathered_), settings_);
+      std::make_unique<Coordinator>(host_, participant_, Placement(job_.machines), settings_);
 }
 
 void Session::require_machines(int copies, const std::string& series) {
@@ -67,24 +65,29 @@ void Session::enqueue(Work work) {
 }
 
 void Session::await(Work work) {
-  hook_.require_own_thread();
-  // No sooner, since a run that never uses its store must leave no message in flight.
-  if (!std::exchange(has_joined_, true)) {
-    participant_.calls().join(std::make_shared<CallTree>(
-        from_root<CallTree>([this] { return call_tree(coordinator_->cluster().placement()); })));
-  }
-  enqueue(std::move(work));
-  await();
+  await_bytes(std::move(work), [] { return Buffer(); });
 }
 
 void Session::await() {
+  finish_work([] { return Buffer(); });
+}
+
+Buffer Session::await_bytes(Work work, const std::function<Buffer()>& compute) {
+  hook_.require_own_thread();
+  // No sooner, since a run that never uses its store must leave no message in flight.
+  if (job_.tree) participant_.calls().join(std::move(job_.tree));
+  enqueue(std::move(work));
+  return finish_work(compute);
+}
+
+Buffer Session::finish_work(const std::function<Buffer()>& compute) {
   hook_.require_own_thread();
   hurry();
   allow_step();
-  share([this] {
+  return share([&] {
     comm::wait_until([this] { return !busy(); });
     std::exchange(background_, {}).result();
-    return Buffer();
+    return compute();
   });
 }
 
@@ -119,8 +122,6 @@ void Session::expect(const Items& items) {
 void Session::expect(Wants wants, Participant::Loader loader) {
   hook_.require_own_thread();
   participant_.expect(std::move(wants), std::move(loader));
-  // A rank that is still in an earlier wait would answer rank 0 with what it expected before.
-  comm_.barrier();
 }
 
 SetId Session::offer(std::int64_t step, Coded coded, int copies, std::int64_t steps) {

@@ -5,6 +5,7 @@
 
 #include "checkpoint/host/environment.hpp"
 #include "checkpoint/host/host.hpp"
+#include "checkpoint/host/machines.hpp"
 #include "checkpoint/items.hpp"
 #include "checkpoint/protocol/coordinator.hpp"
 #include "comm/wait.hpp"
@@ -42,13 +43,19 @@ class Session : public std::enable_shared_from_this<Session> {
   void await();
   /// Waits for rank 0 to do `work`, with nothing paced. Collective; throws its error on all ranks.
   void await(Work work);
+  /// The same, and then `from_root`, in one collective.
+  template <class T>
+  T await(const Work& work, const std::function<T()>& compute) {
+    return from_bytes<T>(await_bytes(work, [&] { return to_bytes(compute()); }),
+                         "outcome");
+  }
   /// Gives every rank what `compute` returns or throws on rank 0. Collective.
   template <class T>
   T from_root(const std::function<T()>& compute) {
     return from_bytes<T>(share([&] { return to_bytes(compute()); }), "outcome");
   }
 
-  /// Lets the next `Load` fill `items`. Collective.
+  /// Lets the next `Load` fill `items`. Every rank calls it.
   void expect(const Items& items);
   void expect(Wants wants, Participant::Loader loader);
   /// Offers this rank's piece, whose copies then leave over about `steps` steps.
@@ -70,6 +77,8 @@ class Session : public std::enable_shared_from_this<Session> {
   void log_now(const Event& event);
 
  private:
+  Buffer await_bytes(Work work, const std::function<Buffer()>& compute);
+  Buffer finish_work(const std::function<Buffer()>& compute);
   Buffer share(const std::function<Buffer()>& compute);
   Task<> after(Task<> earlier, Work work);
   void allow_step();
@@ -81,7 +90,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   comm::Communicator comm_;
   Host host_;
-  std::vector<Machine> gathered_;  ///< On rank 0.
+  JobMachines job_;
   Participant participant_;
   std::unique_ptr<Coordinator> coordinator_;
   Settings settings_;
@@ -100,7 +109,6 @@ class Session : public std::enable_shared_from_this<Session> {
       aways_s_{};  ///< In the last two steps, since one may have had a save to code.
   double linger_left_s_ = 0;
   bool awaiting_ = false;
-  bool has_joined_ = false;
   Task<> watch_machine_;
   Task<> watch_archive_;
   Task<> background_;

@@ -16,6 +16,15 @@ using Holders = History::Holders;
 /// So that a lost machine's copies take several waves, and no save waits for them.
 constexpr std::int64_t kLastingBytes = 150 << 10;
 
+class Nobody final : public Observer {
+  void started(const Job& /*job*/) override {}
+  void saved(const Job& /*job*/, double /*begun_s*/) override {}
+  void recalled(const Job& /*job*/, const SetId& /*part*/, bool /*found*/) override {}
+  void archived(const Job& /*job*/) override {}
+  void finished(const Job& /*job*/) override {}
+  void refused(const Job& /*job*/, const Error& /*error*/) override {}
+};
+
 const Job& await_end(History& history, Job& job) {
   history.schedule.await(job);
   job.kill();
@@ -34,6 +43,12 @@ Manifest begin_survey(History& history, std::int64_t bytes = kLastingBytes) {
 void replace(History& history, std::size_t seat) {
   history.site.machines[history.plan.machines[seat]].disk.wipe();
   history.plan.machines[seat] = history.take_spare();
+}
+
+void fail_before_a_save(History& history) {
+  Job& job = history.launch_survey(1);
+  history.site.run_until([&] { return job.newest().has_value(); });
+  job.kill();
 }
 
 std::int64_t count_with(const Holders& holders, const Manifest& manifest, std::size_t copies) {
@@ -58,9 +73,7 @@ TEST(Behind, AStartAndItsSavesWaitForNoThirdCopy) {
       }
     };
     // After a start that has saved nothing, the first save comes before them.
-    Job& fruitless = history.launch_survey(1);
-    history.site.run_until([&] { return fruitless.newest().has_value(); });
-    fruitless.kill();
+    fail_before_a_save(history);
     Job& job = history.launch_survey(2);
     history.site.run_until([&] { return job.newest() && job.newest()->parent == saved.id(); });
     EXPECT_GT(count_with(history.holders(), job.newest().value(), 2),
@@ -72,7 +85,7 @@ TEST(Behind, AStartAndItsSavesWaitForNoThirdCopy) {
   EXPECT_EQ(verdict(history.schedule, story), "");
 }
 
-TEST(Behind, AFinishedShotsLastCopiesComeBeforeAnyThirdOfTheRunsOwn) {
+TEST(Behind, OnlyLastCopiesGoAheadOfASaveThatIsDueAtOnce) {
   History history(0, 6, 2);
   const auto story = [&] {
     const Manifest own = begin_survey(history, 4 * kLastingBytes);
@@ -81,18 +94,14 @@ TEST(Behind, AFinishedShotsLastCopiesComeBeforeAnyThirdOfTheRunsOwn) {
     const auto count = [&](const Manifest& manifest, std::size_t copies) {
       return count_with(history.holders(), manifest, copies);
     };
-    const std::int64_t lone = count(history.result(), 1);
-    ASSERT_GT(lone, 4);
-    Job& job = history.launch_survey(0);
-    const auto run_until = [&](std::int64_t most) {
-      while (count(history.result(), 1) > most && !job.over()) history.site.run_for(0.005);
-    };
-    // The run's first wave begins before the shot has been looked at.
-    run_until(lone / 2);
+    fail_before_a_save(history);
+    ASSERT_GT(count(history.result(), 1), 0);
     const std::int64_t thirds = count(own, 3);
-    run_until(0);
+    history.plan.pause_s = 10;
+    Job& job = history.launch_survey(1);
+    history.site.run_for(9);
+    EXPECT_EQ(count(history.result(), 1), 0);
     EXPECT_EQ(count(own, 3), thirds);
-    EXPECT_GT(count(own, 2), std::ssize(own.state().pieces));
     await_end(history, job);
     history.check_result();
   };
@@ -182,14 +191,7 @@ TEST(Behind, AStartFallsBackPastAnArrayThatItsForerunnerFoundLost) {
   const SetId newest = schedule.run().newest().value().id();
   for (Volume& volume : schedule.site().machines) volume.disk.damage(name);
 
-  class : public Observer {
-    void started(const Job& /*job*/) override {}
-    void saved(const Job& /*job*/, double /*begun_s*/) override {}
-    void recalled(const Job& /*job*/, const SetId& /*part*/, bool /*found*/) override {}
-    void archived(const Job& /*job*/) override {}
-    void finished(const Job& /*job*/) override {}
-    void refused(const Job& /*job*/, const Error& /*error*/) override {}
-  } nobody;
+  Nobody nobody;
   schedule.plan.saves = 0;
   Job first(schedule.site(), schedule.plan, nobody);
   schedule.await(first);
@@ -200,6 +202,44 @@ TEST(Behind, AStartFallsBackPastAnArrayThatItsForerunnerFoundLost) {
   schedule.await(second);
   EXPECT_EQ(second.failure(), "");
   EXPECT_EQ(second.newest().value().id(), anchor);
+}
+
+TEST(Behind, AStartsFirstCopyToTheArchiveDoesNotReadAllOfThat) {
+  constexpr int kParts = 100;
+  Schedule schedule(1, 2, 0);
+  JobPlan& plan = schedule.plan;
+  plan.settings.has_archive = plan.has_series = true;
+  plan.reads_series = false;
+  plan.hung_after_s = plan.settings.deadline_s = 1000;
+  plan.most_parts = 2 * kParts;
+  plan.saves = kParts;
+  Nobody nobody;
+  Job first(schedule.site(), plan, nobody);
+  schedule.await(first);
+  ASSERT_TRUE(first.archived());
+  first.kill();
+
+  // The two pieces of a part then take two seconds.
+  schedule.site().shared.read_s = 1;
+  plan.saves = 1;
+  Job second(schedule.site(), plan, nobody);
+  schedule.await(second);
+  EXPECT_TRUE(second.archived());
+  EXPECT_LT(schedule.site().now_s() - second.launched_s(), 2 * kParts);
+  EXPECT_GT(second.longest_stop_s(), 0.5 * 2 * kParts);
+}
+
+TEST(Behind, ASpareIsSentItsPiecesOnce) {
+  constexpr std::int64_t kBytes = 1 << 20;
+  Schedule schedule(1, 3, 1);
+  schedule.plan.padding_bytes = kBytes;
+  schedule.run();
+  schedule.plan.machines[2] = 3;
+  schedule.plan.saves = 0;
+  const Job& job = schedule.run();
+  EXPECT_EQ(job.failure(), "");
+  // Its own piece, and its partner's.
+  EXPECT_EQ(job.bytes_between_machines() / kBytes, 2);
 }
 
 }  // namespace

@@ -3,11 +3,42 @@ from pathlib import Path
 
 import pytest
 
-from tests.checkpoint.folders import COUNTER, fill_disks, sbx, start
+from tests.checkpoint.folders import COUNTER, fill_disks, preload, sbx, start
 from tests.support.mpirun import needs_open_mpi
 
 pytestmark = needs_open_mpi
 ARCHIVE = "checkpoint_archive=archive"
+NOTES_READS = r"""
+    #define _GNU_SOURCE
+    #include <dlfcn.h>
+    #include <stdio.h>
+    #include <string.h>
+    #include <unistd.h>
+    ssize_t pread(int file, void *bytes, size_t count, off_t offset) {
+      char link[32], name[4096] = {0};
+      sprintf(link, "/proc/self/fd/%d", file);
+      if (offset == 0 && readlink(link, name, sizeof name - 1) > 0 && strstr(name, "/archive/") &&
+          strstr(name, ".piece")) {
+        FILE *notes = fopen("reads", "a");
+        fprintf(notes, "%s\n", name);
+        fclose(notes);
+      }
+      return ((typeof(&pread))dlsym(RTLD_NEXT, "pread"))(file, bytes, count, offset);
+    }"""
+
+
+def test_a_stop_reads_its_runs_archive_once(tmp_path: Path,
+                                            monkeypatch: pytest.MonkeyPatch) -> None:
+    preload(tmp_path, monkeypatch, NOTES_READS)
+    program = """
+    with sbx.exit_on_error(), open_run("out", compress="lossless", checkpoint_archive="archive",
+                                       checkpoint_every_steps=1000) as run:
+        run.protect_field("u", u, *where)
+        run.solve(**count(u), after_step=lambda n: n == 5 and os.kill(os.getpid(), signal.SIGUSR1))
+    """
+    start(program, tmp_path, code=75, machines=3)
+    reads = (tmp_path / "reads").read_text().split()
+    assert reads.count(max(reads)) == 1
 
 
 def test_a_run_goes_on_after_its_empty_folders_are_cleared_out(tmp_path: Path) -> None:

@@ -32,11 +32,22 @@ struct Offer {
   static auto fields(auto& s) { return std::tie(s.machine, s.keeper, s.store); }
 };
 
-/// What `look` finds in the output folder, if this rank `looks`. It is empty if the disk fails,
-/// as the start will then say. Collective.
+/// What rank 0 tells the others.
+struct News {
+  std::int64_t machine_count = 0;
+  CallTree tree;
+  std::vector<Offer> offers;
+  bool is_folder_slow = false;
+  static auto fields(auto& s) {
+    return std::tie(s.machine_count, s.tree, s.offers, s.is_folder_slow);
+  }
+};
+
+/// What `look` finds in the output folder, if this rank `looks`, and whether its disk is slow. The
+/// first is empty if the disk fails, as the start will then say.
 template <class Look, class Result = std::invoke_result_t<Look, FileSystem&>>
-Result look_at_folder(const comm::Communicator& comm, World& world, const Environment& environment,
-                      bool looks, Look look) {
+std::pair<Result, bool> look_at_folder(World& world, const Environment& environment, bool looks,
+                                       Look look) {
   Scheduler scheduler(world);
   Disks disks(world, scheduler, environment.roots, environment.disk_patience_s);
   Result found{};
@@ -52,8 +63,11 @@ Result look_at_folder(const comm::Communicator& comm, World& world, const Enviro
   } catch (const Error&) {
     found = {};
   }
-  // To go on without the stores of absent machines would pass over their checkpoint.
-  if (comm.all_reduce(disks.is_slow(Place::out) ? 1 : 0, MPI_MAX) == 0) return found;
+  return {std::move(found), disks.is_slow(Place::out)};
+}
+
+// To go on without the stores of absent machines would pass over their checkpoint.
+[[noreturn]] void give_up_on_folder() {
   throw Error(Exit::halted,
               "the output folder's disk did not answer in time, so its stores could not be read. "
               "Give the command again, or raise SBX_DISK_PATIENCE_S");
@@ -77,8 +91,7 @@ void settle_racks(std::vector<Machine>& machines) {
   for (Machine& machine : machines) machine.rack.clear();
 }
 
-}  // namespace
-
+/// None except on rank 0.
 std::vector<Machine> gather_machines(const comm::Communicator& comm) {
   const Buffer own =
       to_bytes(Address{comm::machine_name(), base::environment_text("SBX_RACK"), pulse::member()});
@@ -95,37 +108,48 @@ std::vector<Machine> gather_machines(const comm::Communicator& comm) {
   return machines;
 }
 
-Roots find_roots(const comm::Communicator& comm, World& world, const std::vector<Machine>& machines,
-                 const Environment& environment) {
-  Roots roots = environment.roots;
-  Path& own = roots.paths[static_cast<std::size_t>(Place::machine)];
+}  // namespace
+
+JobMachines find_machines(const comm::Communicator& comm, World& world,
+                          const Environment& environment) {
+  JobMachines job{gather_machines(comm), 0, nullptr, environment.roots};
+  const std::vector<Machine>& machines = job.machines;
+  Path& own = job.roots.paths[static_cast<std::size_t>(Place::machine)];
   const bool is_in_folder = !environment.settings.shares_stores;
   std::vector<std::string> names(machines.size());
   std::ranges::transform(machines, names.begin(), store_name, &Machine::name);
-  const auto stores = look_at_folder(
-      comm, world, environment, is_in_folder && !machines.empty(),
+  const auto [stores, is_slow] = look_at_folder(
+      world, environment, is_in_folder && !machines.empty(),
       [=](FileSystem& files) { return reassign_stores(files, own.parent_path(), names); });
-  std::vector<Offer> offers;
+  News news{std::ssize(machines), {}, {}, is_slow};
+  if (!machines.empty()) news.tree = call_tree(Placement(machines));
   for (std::size_t m = 0; m < stores.size(); ++m) {
     if (!stores[m].empty())
-      offers.push_back({machines[m].name, machines[m].ranks.front(), stores[m]});
+      news.offers.push_back({machines[m].name, machines[m].ranks.front(), stores[m]});
   }
-  Buffer bytes = to_bytes(offers);
+  Buffer bytes = to_bytes(news);
   comm.broadcast(bytes, 0);
-  offers = from_bytes<std::vector<Offer>>(bytes, "list of stores");
-  if (offers.empty()) return roots;
+  news = from_bytes<News>(bytes, "list of stores");
+  if (news.is_folder_slow) give_up_on_folder();
+  job.machine_count = news.machine_count;
+  job.tree = std::make_shared<CallTree>(std::move(news.tree));
+  const std::vector<Offer>& offers = news.offers;
+  if (offers.empty()) return job;
 
   // One rank decides for its machine.
   const auto offer = std::ranges::find(offers, comm::machine_name(), &Offer::machine);
   const bool has_offer = is_in_folder && offer != offers.end();
   const Path offered = has_offer ? own.parent_path() / offer->store : Path();
+  const auto [takes, was_slow] =
+      look_at_folder(world, environment, has_offer && offer->keeper == comm.rank(),
+                     [=](FileSystem& files) { return supersedes(files, offered, own); });
   std::vector<int> taken(offers.size());
-  if (look_at_folder(comm, world, environment, has_offer && offer->keeper == comm.rank(),
-                     [=](FileSystem& files) { return supersedes(files, offered, own); }))
-    taken[offer - offers.begin()] = 1;
+  if (takes) taken[offer - offers.begin()] = 1;
+  taken.push_back(was_slow ? 1 : 0);
   comm.start_all_reduce(std::span(taken), MPI_MAX).wait();
+  if (taken.back() == 1) give_up_on_folder();
   if (has_offer && taken[offer - offers.begin()] == 1) own = offered;
-  return roots;
+  return job;
 }
 
 }  // namespace sbx::checkpoint

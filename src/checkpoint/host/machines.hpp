@@ -3,16 +3,22 @@
 #include <vector>
 
 #include "checkpoint/host/environment.hpp"
+#include "checkpoint/protocol/calls.hpp"
 #include "comm/communicator.hpp"
 
 namespace sbx::checkpoint {
 
-/// The job's machines on rank 0, and none elsewhere. Collective.
-std::vector<Machine> gather_machines(const comm::Communicator& comm);
+struct JobMachines {
+  std::vector<Machine> machines;  ///< Only on rank 0.
+  std::int64_t machine_count = 0;
+  std::shared_ptr<const CallTree> tree;
+  /// This rank's stores, once those that absent machines have left in the output folder have been
+  /// given to others.
+  Roots roots;
+};
 
-/// Where this rank's stores are, once those that absent machines have left in the output folder
-/// have been given to the `machines`. Collective.
-Roots find_roots(const comm::Communicator& comm, World& world, const std::vector<Machine>& machines,
-                 const Environment& environment);
+/// Collective.
+JobMachines find_machines(const comm::Communicator& comm, World& world,
+                          const Environment& environment);
 
 }  // namespace sbx::checkpoint

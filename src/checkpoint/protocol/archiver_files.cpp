@@ -29,15 +29,39 @@ std::set<SetId> Archiver::due_for_reading(const Manifest& manifest) {
   retain(listed, manifest);
   std::set due(listed.pieces.begin(), listed.pieces.end());
   std::erase_if(checked_, [&](const auto& entry) { return !due.contains(entry.first); });
-  if (std::exchange(doubts_all_, false)) checked_.clear();
+  if (std::exchange(doubts_all_, false)) {
+    checked_.clear();
+    return due;
+  }
 
-  std::multimap<std::int64_t, SetId> in_turn;
-  for (const auto& [id, checked] : checked_) in_turn.emplace(checked.drain, id);
-  double budget = std::max(cost_of(manifest.state()),
-                           kLeastSetsRead * kLeastCost * cluster_->placement().rank_count());
-  for (const auto& [drain, id] : in_turn) {
-    if (budget <= 0) due.erase(id);
-    budget -= checked_[id].cost;
+  const double least_cost = kLeastCost * cluster_->placement().rank_count();
+  std::vector<SetId> inherited;
+  for (const SetId& id : due) {
+    if (id.incarnation != cluster_->incarnation() && id != manifest.state().id &&
+        !checked_.contains(id))
+      inherited.push_back(id);
+  }
+  // Each start begins elsewhere, since few last long enough to read all.
+  if (!inherited.empty()) {
+    const auto first = static_cast<std::ptrdiff_t>(cluster_->incarnation().id % inherited.size());
+    std::rotate(inherited.begin(), inherited.begin() + first, inherited.end());
+  }
+  std::multimap<std::int64_t, std::pair<SetId, double>> in_turn;
+  for (const SetId& id : inherited) {
+    const auto bytes = static_cast<double>(replicas_->bytes_of(id));
+    in_turn.emplace(0, std::pair(id, std::max(least_cost, bytes)));
+  }
+  for (const auto& [id, checked] : checked_)
+    in_turn.emplace(checked.drain, std::pair(id, checked.cost));
+  double budget = std::max(cost_of(manifest.state()), kLeastSetsRead * least_cost);
+  unread_cost_ = 0;
+  for (const auto& [drain, set] : in_turn) {
+    const auto& [id, cost] = set;
+    if (budget <= 0) {
+      due.erase(id);
+      unread_cost_ += static_cast<double>(replicas_->bytes_of(id));
+    }
+    budget -= cost;
   }
   return due;
 }
@@ -99,7 +123,10 @@ Task<bool> Archiver::reread(std::span<const PieceSet> sets, std::vector<Doubted>
     files.reserve(wave.size());
     for (const Doubted& each : wave)
       files.emplace_back(with_archive(each.number % cluster_->placement().rank_count()), each.file);
+    const double began_s = cluster_->world().now_s();
     const Failures damage = co_await cluster_->verify(files, Place::archive, Reading::from_disk);
+    read_s_ += cluster_->world().now_s() - began_s;
+    for (const auto& file : files) read_cost_ += static_cast<double>(file.second.size);
     std::set<std::string> damaged;
     for (std::size_t i = 0; i < files.size(); ++i) {
       if (damage[i]) damaged.insert(files[i].second.name);

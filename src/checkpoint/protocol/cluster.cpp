@@ -377,7 +377,8 @@ Task<std::vector<Need>> Cluster::remove_unreadable(std::vector<Need>& needs) {
 }
 
 Task<bool> Cluster::load(std::vector<const PieceSet*> sets, std::vector<int> holders) const {
-  auto wanted = co_await calls().ask_all(ranks_, request::Want{}, deadline_s());
+  const request::Want want{participant_->expectations()};
+  auto wanted = co_await calls().ask_all(ranks_, want, long_deadline_s());
   std::map<int, request::Load> requests;
   for (auto& reply : wanted) {
     request::Load& load = requests[reply.rank];

@@ -90,9 +90,15 @@ Task<std::optional<Manifest>> Lookup::fetch_from(Source source, SetId id) {
 
 Task<std::optional<Manifest>> Lookup::fetch(SetId id) {
   const std::vector<Source> sources = sources_of_manifest(id);
+  Cluster::Manifests& read = cluster_->manifests_read();
   for (const Source& source : sources) {
+    const std::tuple key(id, source.rank, source.place);
+    if (const auto known = read.find(key); known != read.end()) {
+      if (!takes_any_problem_) require_same_problem(*cluster_, known->second.fingerprint);
+      co_return known->second;
+    }
     auto manifest = co_await fetch_from(source, id);
-    if (manifest) co_return manifest;
+    if (manifest) co_return read.emplace(key, std::move(*manifest)).first->second;
   }
   co_return std::nullopt;
 }

@@ -122,6 +122,11 @@ bool Replicas::lacks_extra(const SetId& id) const {
          !entry->second.held.is_behind;
 }
 
+std::int64_t Replicas::bytes_of(const SetId& id) const {
+  const auto entry = entries_.find(id);
+  return entry == entries_.end() ? 0 : entry->second.bytes;
+}
+
 PieceSet Replicas::find(const SetId& id) const {
   return from_bytes<PieceSet>(entries_.at(id).set, "set");
 }

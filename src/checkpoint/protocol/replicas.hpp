@@ -44,6 +44,8 @@ class Replicas {
   bool is_whole(const SetId& id) const;
   /// Whether a piece has found no disk for a copy that is wanted, though there are machines enough.
   bool lacks_extra(const SetId& id) const;
+  /// Of one copy, or 0 if it is not known.
+  std::int64_t bytes_of(const SetId& id) const;
   /// With its present holders. It must be known.
   PieceSet find(const SetId& id) const;
 

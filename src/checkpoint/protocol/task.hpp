@@ -71,8 +71,18 @@ class [[nodiscard]] Task {
     if constexpr (std::is_void_v<T>) {
       if (!handle_) return;
     }
-    if (handle_.promise().failure) std::rethrow_exception(handle_.promise().failure);
+    rethrow();
     return handle_.promise().take();
+  }
+  void rethrow() const {
+    if (handle_ && handle_.promise().failure) std::rethrow_exception(handle_.promise().failure);
+  }
+  /// For a `co_await` that leaves the result in the task.
+  auto ended() {
+    struct Ended : Awaiter {
+      void await_resume() const {}
+    };
+    return Ended{{this}};
   }
 
   Awaiter operator co_await() { return {this}; }

@@ -52,7 +52,7 @@ def timeline(folder: Path) -> list[str]:
 def stage_table(steps: dict[str, Array], rate_mb_s: float) -> str:
     """Ranks that share a core also count each other's turns, so their sum is an upper limit."""
     columns = {name: column[:, -LATE_STEPS - 1:-1].mean(axis=1) for name, column in steps.items()
-               if name not in ("step", "time_s", "ranks")}
+               if name not in ("step", "time_s", "ranks", "first")}
     others = {"CPU time": columns.pop("cpu_s")}
     for name in "bytes_sent", "bytes_raw":
         others[f"{name} on the link"] = columns.pop(name) / rate_mb_s

@@ -32,7 +32,7 @@ class Phase:
 
 
 class Machines:
-    """Those that took the last steps. Arrays are by machine, and then by slot or by step."""
+    """Those of the last start. Arrays are by machine, and then by slot or by step."""
 
     def __init__(self, folder: Path, rate_mb_s: float) -> None:
         steps = {file.parent: json.loads(file.read_text()) for file in folder.glob("*/steps.json")}
@@ -40,7 +40,7 @@ class Machines:
         last = max(sum(seen["time_s"]) for seen in steps.values())
         self.homes = sorted(home for home, seen in steps.items()
                             if sum(seen["time_s"]) > last - 2000)
-        count = min(len(steps[home]["step"]) for home in self.homes)
+        count = min([1, *steps[home]["first"][1:]][::-1].index(1) + 1 for home in self.homes)
         for home in self.homes:
             steps[home]["time_s"] = np.cumsum(steps[home]["time_s"]) / 1e3
         self.steps = {name: np.array([steps[home][name][-count:] for home in self.homes])

@@ -1,5 +1,6 @@
 """The records of a run on separate machines."""
 import json
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from bench.machines import remedies
+from bench.machines import remedies, starts
 from bench.machines.__main__ import stage_table
 from bench.machines.counters import TICKS
 from bench.machines.flow import Design, Times, play
@@ -42,15 +43,21 @@ def test_a_record_gives_the_run_s_history_and_judges_its_answer(tmp_path: Path) 
         assert read.returncode == (name == "wrong")
 
 
-def test_the_steps_leave_out_the_ranks_of_earlier_starts(tmp_path: Path) -> None:
-    (tmp_path / "stages").mkdir()
-    for rank, start_s, encode_s in (0, 50, 0.01), (1, 50, 0.005), (7, 10, 0.09):
-        (tmp_path / f"stages/stages-{rank}.csv").write_text(
+def test_the_steps_of_each_start_are_summed_over_its_ranks(tmp_path: Path) -> None:
+    logs = ("b", 7, 10, 0.09), ("a", 0, 50, 0.01), ("a", 1, 50, 0.005)
+    for start, rank, start_s, encode_s in logs:
+        (tmp_path / "stages" / start).mkdir(parents=True, exist_ok=True)
+        (tmp_path / f"stages/{start}/stages-{rank}.csv").write_text(
             "step,machine,time_s,cpu_s,bytes_raw,bytes_sent,encode,wait\n" + "".join(
                 f"{step},a,{start_s + step},{step / 10},5000000,500000,{encode_s},0.5\n"
                 for step in (1, 2, 3)))
-    steps = {name: np.array([column]) for name, column in last_steps(tmp_path).items()}
-    assert steps["time_s"].tolist() == [[51000, 1000, 1000]]
+        os.utime(tmp_path / "stages" / start, (start_s, start_s))
+    both = last_steps(tmp_path)
+    assert both["time_s"] == [11000, 1000, 1000, 38000, 1000, 1000]
+    (tmp_path / "steps.json").write_text(json.dumps(both))
+    (tmp_path / "milestones.jsonl").write_text('{"event": "checkpoint_begun", "time": 52.5}\n')
+    assert cells(starts.table(tmp_path, [30]))[-1] == ["1", "21.0", "3", "1000", "1.0"]
+    steps = {name: np.array([column[3:]]) for name, column in both.items()}
     rows = cells(stage_table(steps, rate_mb_s=25))
     assert ["**Work and transport**", "15.0", "15.0", "15.0"] in rows
     assert ["CPU time", "200.0", "200.0", "200.0"] in rows
@@ -66,7 +73,8 @@ def test_idle_time_is_put_down_to_its_cause(tmp_path: Path) -> None:
             "sent": [0] * 5 + [12500 * machine] * 2 + [0]}
         (tmp_path / str(machine)).mkdir()
         (tmp_path / f"{machine}/counters.json").write_text(json.dumps(counters))
-        (tmp_path / f"{machine}/steps.json").write_text('{"step": [1], "time_s": [3000]}')
+        (tmp_path / f"{machine}/steps.json").write_text(
+            '{"step": [1], "time_s": [3000], "first": [1]}')
     spans = [Phase(str(second), [(second, second + 1)], []) for second in range(3)]
     head, _, *rows = cells(phase_table(Machines(tmp_path, rate_mb_s=25), spans))
     shares = [{name: cell for name, cell in zip(head, row) if name.endswith("%") and cell != "0"}

@@ -28,7 +28,6 @@ std::vector<double> weights_of_sources(std::size_t count) {
 
 /// The first sources that have the onset of another, in the order of their onsets.
 std::vector<std::size_t> first_in_company(std::span<const std::int64_t> onsets) {
-  constexpr std::size_t kMostSources = 64;
   std::map<std::int64_t, std::vector<std::size_t>> by_onset;
   for (std::size_t i = 0; i < onsets.size(); ++i) by_onset[onsets[i]].push_back(i);
   std::vector<std::size_t> chosen;
@@ -36,7 +35,7 @@ std::vector<std::size_t> first_in_company(std::span<const std::int64_t> onsets) 
     if (onset != kNever && sources.size() > 1)
       chosen.insert(chosen.end(), sources.begin(), sources.end());
   }
-  chosen.resize(std::min(chosen.size(), kMostSources));
+  chosen.resize(std::min(chosen.size(), kMostLoneSources));
   return chosen;
 }
 

@@ -14,6 +14,8 @@ namespace sbx::run {
 
 /// For a test amplitude. The far tail of a wavelet would underflow in float32.
 inline constexpr double kLeastUnit = 0x1p-64;
+/// Of those that share an onset, so many are also fired alone.
+inline constexpr std::size_t kMostLoneSources = 64;
 /// See `Amplitudes::scales`.
 inline double unit_of_scale(std::uint8_t scale) { return std::exp2(2 * (scale - 128)); }
 

@@ -109,8 +109,8 @@ std::vector<double> levelled(std::vector<double> values, const SourceMarks& mark
   return values;
 }
 
-/// Sets `strongest` from the state, and returns whether many nodes are nearly that loud.
-bool is_wide(Trial& trial, const Identity& identity, SourceMarks& marks) {
+/// Sets `strongest` from the state, and returns whether it is louder than `few_nodes` of that.
+bool is_wide(Trial& trial, const Identity& identity, SourceMarks& marks, double few_nodes) {
   marks.strongest = highest_with_energy(trial.state().largest(), marks, identity);
   double nodes = 0;
   trial.state().for_each([&](auto values, std::size_t array) {
@@ -118,7 +118,7 @@ bool is_wide(Trial& trial, const Identity& identity, SourceMarks& marks) {
     const double unit = 1 / (identity.sizes[array] * marks.strongest);
     for (const double value : values) nodes += base::square(unit * value);
   });
-  return trial.subject().comm->all_reduce(nodes, MPI_SUM) > kFewNodes;
+  return trial.subject().comm->all_reduce(nodes, MPI_SUM) > few_nodes;
 }
 
 /// Of a `step(n)`: the first loud one, the loudest, and some more. Rank 0's count.
@@ -139,12 +139,12 @@ std::vector<std::int64_t> loud_steps(const comm::Communicator& comm,
 
 /// The first onsets of the groups in which an onset's sum could hide a source. Rank 0's count.
 std::vector<std::int64_t> wide_groups(const comm::Communicator& comm, const StepProjections& marks,
-                                      double strongest) {
+                                      double most_squares) {
   std::vector<std::int64_t> firsts = marks.firings.first_onsets;
   std::erase_if(firsts, [&](std::int64_t first) {
     const auto group = std::span(marks.answers).first(last_of_group(marks.firings, first) + 1);
     return std::ranges::none_of(group.subspan(first), [&](const Projection& onset) {
-      return onset.squares > kFewNodes * strongest * strongest;
+      return onset.squares > most_squares;
     });
   });
   comm.broadcast(firsts, 0);
@@ -274,10 +274,14 @@ void mark_sources(Trial& trial, const Identity& identity, Signature& signature) 
   if (n < 0) return;
   by_amplitudes ? fire(trial, firings, signature.scales, 0, 0)
                 : trial.from_rest([&] { trial.step(n); });
-  if (!is_wide(trial, identity, marks)) return;
+  // A sum's slack grows with its root. Once not every source of a sum is fired alone, it must stay
+  // that of the strongest node.
+  const double few_nodes = of_steps->lone_sources.size() >= kMostLoneSources ? 1 : kFewNodes;
+  if (!is_wide(trial, identity, marks, few_nodes)) return;
 
-  marks.steps =
-      by_amplitudes ? wide_groups(comm, *of_steps, marks.strongest) : loud_steps(comm, sources, n);
+  marks.steps = by_amplitudes
+                    ? wide_groups(comm, *of_steps, few_nodes * base::square(marks.strongest))
+                    : loud_steps(comm, sources, n);
   const auto shots = shots_of(marks, firings, signature.scales);
   const Tiling tiling(comm, trial.state());
   signature.source_tiles.resize(kSums * shots.size() * tiling.portion().count);

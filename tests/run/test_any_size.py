@@ -185,6 +185,19 @@ def test_a_faint_source_among_many_shows(form: str, tmp_path: Path) -> None:
           tmp_path, form)
 
 
+def test_a_faint_source_shows_among_too_few_to_be_wide(tmp_path: Path) -> None:
+    check(SOURCES.replace("64, 64, 64", "4, 64, 64") + """
+    nodes, onsets, ones = 2 * nodes[:300], np.arange(300) // 30, ones[:300]
+    gains = changed(ones, 159, 3e-5)
+    assert not start(solve, "out", 12, nodes, ones, gains, onsets)
+    for place in range(13001, 13007):
+        said = start(solve, "out", 13, changed(nodes, 159, place), ones, gains, onsets)
+        assert "has moved" in said and "at step 5 " in said, said
+    for last, ranks in (13, 2), (14, 1):
+        assert not start(solve, "out", last, nodes, rounded(ones), rounded(gains), onsets,
+                         ranks=ranks)""", tmp_path)
+
+
 def test_sources_that_begin_in_turn_take_few_test_steps(tmp_path: Path) -> None:
     check(SOURCES.replace("last_step=last)", """last_step=800,
                   after_step=lambda n: n == last and run.end_here("for_now"))""").replace(

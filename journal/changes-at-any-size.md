@@ -8,7 +8,7 @@
 | --- | --- | --- | --- |
 | The initial state | Always. 0.7 had them only with test steps | Its bits or boxes differ | A tenth of the tolerance, of its tile's variation |
 | A declared input | It has over 262,144 values, or a fill value | No order has the stored bits | 3e-4 of its tile's typical value |
-| Where sources act | They are as loud as 64 of their loudest node | A step's sum has moved by 1e-7 of that node | 1e-5 of it, and up to 2e-4 in a tile that is full of sources. For a `step(n)`, 9e-4 there |
+| Where sources act | They are as loud as 64 of their loudest node, or as one if over 63 sources share onsets | A step's sum has moved by 1e-7 of that node | 1e-5 of it, and up to 2e-4 in a tile that is full of sources. For a `step(n)`, 9e-4 there |
 | Each source's amplitudes | There are over 16 | A step's sum has moved by 1e-6 of a source | 1e-5 of their norm |
 
 The figures in the last column are by formula.

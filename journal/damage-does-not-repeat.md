@@ -48,7 +48,7 @@ A release of a random size was never kept, since it looked like four flips. `lon
 | The same size, and no bit of the exponent, flipped back, makes the value's change like its neighbours' | Keeps it at the second try, as before |
 | The same size, and some bit does | Takes a *probe*: one more try, which scales the state by 1 + 2^-10 before that step, and is thrown away. A flip multiplies the value, so its result grows by that share. A release's does not |
 | A probe has shown a flip | Goes back each time, and asks for other machines or ranks. It keeps the jump only if that comes in other memory too |
-| Other sizes, three times in the very same step and value, which no flips of one right value explain | Keeps the fourth try |
+| Other sizes in the very same step and value | Goes back each time. To keep the fourth try [kept a bad word of memory](bugs/a-bad-word-passed-for-a-release.md) |
 | Other sizes under `sbx node`, in the very same step on two machines | Keeps it, from the fourth try on |
 
 An exact pass that is summed follows the same rule. A value that has grown 2^32 times is a flip if it responds to the probe at all, since a forced cell grows less than the state.
@@ -101,4 +101,4 @@ Simply lowering the floor was not built: each onset of a small imbalance would g
 - A sick machine that has made three faint flips may make more, unless it has been drained. A start that is killed in its probe's very step clears a stuck bit.
 - A run's first step is not judged. Its second is only for a fourfold rise, since a scheme's first step may be of another kind.
 - At round-off, a save that only `save_next` asks for has no report. If the run is killed right after it, the steps since the last reading stay unjudged.
-- A solver whose own jump is in one value never gets past it, if its step differs in each try. Nor does it outside `sbx node` if its cell does. Those are the tries of a sick machine.
+- A solver whose own jump is in one value never gets past it, if its step differs in each try. Nor does it outside `sbx node` if its cell or its size does. Those are the tries of a sick machine.

@@ -6,6 +6,6 @@
 
 **Cause.** A jump in one value was kept only if it came again with the same size.
 
-**Fix.** It is also kept once it has come in the very same step on two machines, or three times in the very same step and value with sizes that no flips explain.
+**Fix.** It is also kept once it has come in the very same step on two machines. A rule for where no rank can be moved [kept damage too](a-bad-word-passed-for-a-release.md), and was undone.
 
-**Tests.** `Unsummed.ARandomReleaseIntoOneCellFinishes`. `Unsummed.NoNumberOfLikeFlipsIsKept` had set one value to five sizes in one step, which is just such a release. It now strikes five values.
+**Tests.** `Remedy.ALoneValueIsKeptOnlyIfNoStuckBitExplainsIt`.

@@ -6,6 +6,6 @@
 
 **Cause.** The energy does not balance while the state is denormal. Only a replay excused that, and this level takes none.
 
-**Fix.** A finite jump is excused while all values are under 2^48 times the least normal float. None of 90 such run files now goes back.
+**Fix.** A finite jump is excused while all values are under 2^48 times the least normal float, and [only in an onset](small-units-excused-a-flip.md). None of 90 such run files now goes back.
 
 **Tests.** `test_a_wavelet_that_rises_out_of_underflow_is_no_damage`.

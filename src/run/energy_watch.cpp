@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cfloat>
 #include <cmath>
+#include <limits>
 
 #include "base/square.hpp"
 #include "run/impl.hpp"
@@ -23,12 +24,18 @@ constexpr std::int64_t kStepsForAReplay = 32;
 /// Of the energy, by promise 2. That also covers its sum over other boxes.
 constexpr double kMostChangeByRestore = 1e-3;
 
-/// No balance holds while a wavelet's first values are denormal. A jump is judged some steps later,
-/// by when they have grown. Collective.
+/// No balance holds while a wavelet's first values are denormal, or the squares of doubles are. A
+/// jump is judged some steps later, by when they have grown. Collective.
 bool has_just_underflowed(run::State& state, const run::Jump& jump) {
-  constexpr double kClearOfDenormals = 0x1p48 * FLT_MIN;
-  const auto is_tiny = [](double value) { return value < kClearOfDenormals; };
-  return std::isfinite(jump.imbalance) && std::ranges::all_of(state.largest(), is_tiny);
+  constexpr double kClearOfDenormals = 0x1p48;
+  if (!jump.is_in_onset || !std::isfinite(jump.imbalance)) return false;
+  const std::vector<double> largest = state.largest();
+  bool is_tiny = true;
+  state.for_each([&]<class T>(std::span<T>, std::size_t array) {
+    const double least = std::max<double>(std::numeric_limits<T>::min(), std::sqrt(DBL_MIN));
+    is_tiny &= largest[array] < kClearOfDenormals * least;
+  });
+  return is_tiny;
 }
 
 }  // namespace

@@ -265,6 +265,23 @@ def test_a_new_table_before_a_field_is_exact(tmp_path: Path, pace: float, steps:
     assert int(mpirun(command, (1, 1), env=PRELOAD).stdout) == steps
 
 
+@needs_open_mpi
+@pytest.mark.parametrize("odd", [11, 59])
+def test_a_save_does_not_confirm_a_tables_noise(tmp_path: Path, odd: int) -> None:
+    """A save is due after the odd step, and the first start ends as its second pass begins."""
+    program = NEW_TABLES.replace("n in (10, 20)", f"n == {odd}").replace("lossy[-35:]", "lossy[-9:-1]")
+    program = program.replace("        taken.append(n)\n", """\
+        if n in taken and "ends" in words:
+            raise KeyboardInterrupt
+        taken.append(n)
+        if n == ODD:
+            run.save_next()
+""".replace("ODD", str(odd)))
+    command = [PYTHON, "-c", PRELUDE + program, str(tmp_path), "1.0"]
+    assert mpirun([*command, "ends"], (1, 1), None, PRELOAD).returncode != 0
+    assert int(mpirun(command, (1, 1), env=PRELOAD).stdout) == 60
+
+
 OTHER_MPI = "libmpich.so.12"
 
 

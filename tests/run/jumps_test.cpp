@@ -54,6 +54,24 @@ class Walk {
   std::int64_t step_ = 0;
 };
 
+TEST(JumpTest, OnlyARiseAsSteepAsAWaveletsIsAnOnset) {
+  const auto is_onset = [](const auto& energy_at) {
+    JumpTest test;
+    std::optional<Jump> jump;
+    for (std::int64_t step = 1; step <= 100; ++step) {
+      const auto time = static_cast<double>(step);
+      jump = test.hold({step, energy_at(time) * (step == 100 ? 2 : 1),
+                        energy_at(time) - energy_at(time - 1)},
+                       {});
+    }
+    return jump.value().is_in_onset;
+  };
+  EXPECT_TRUE(is_onset([](double time) { return std::exp(time / 4); }));
+  EXPECT_FALSE(is_onset([](double time) { return std::exp(std::min(time, 80.0) / 4); }));
+  EXPECT_FALSE(is_onset([](double time) { return time * time; }));
+  EXPECT_FALSE(is_onset([](double) { return 1.0; }));
+}
+
 TEST(JumpTest, ASpongeThatTakesUpAJumpDoesNotExcuseIt) {
   Walk walk(1);
   for (int n = 0; n < 8; ++n) EXPECT_FALSE(walk.read(0, 0.0));

@@ -115,7 +115,7 @@ TEST(Remedy, ALoneValueIsKeptOnlyIfNoStuckBitExplainsIt) {
       {"the probe has cleared it", probed(Origin::solver), lone(1, 1), adopt},
       {"the probe has shown a flip", probed(Origin::flip), lone(1, 1), go_back},
       {"and it comes in other memory", probed(Origin::flip), lone(1, 1, Origin::unknown, 8), adopt},
-      {"a random release", random, lone(1, 1), adopt},
+      {"a bad word, or a random release", random, lone(1, 1), go_back},
       {"flips of other values", random, lone(1, 1, Origin::unknown, 8), go_back},
       {"other bits of one value", {jump(2), lone(3, 1), lone(4, 1)}, lone(1, 1), go_back},
       {"a random release that follows its rank", {jump(2), on(1, 3), on(1, 4)}, on(2, 1), adopt},

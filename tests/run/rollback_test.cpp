@@ -142,6 +142,12 @@ TEST_P(Unsummed, TheFirstStepsOfARestartAreWatched) {
 }
 
 TEST_P(Unsummed, NoNumberOfLikeFlipsIsKept) {
+  for (const float value : {100.0F, 101.0F, 99.0F, 102.0F, 98.0F})
+    EXPECT_EQ(run.next({striking(240, value)}), 70) << value;
+  run.expect_right_end();
+}
+
+TEST_P(Unsummed, NorAreLikeFlipsOfOtherValues) {
   for (std::size_t place = 2000; const float value : {100.0F, 101.0F, 99.0F, 102.0F, 98.0F})
     EXPECT_EQ(run.next({striking(240, value, place++)}), 70) << value;
   run.expect_right_end();
@@ -151,13 +157,6 @@ TEST_P(Unsummed, AStuckBitIsNeverKept) {
   for (int start = 0; start < 6; ++start)
     EXPECT_EQ(run.next({sticking(240, kTopOfExponent, 2000)}), 70) << start;
   run.expect_right_end();
-}
-
-TEST_P(Unsummed, ARandomReleaseIntoOneCellFinishes) {
-  std::vector<int> codes;
-  for (const float amount : {-1000.0F, -1100.0F, -1050.0F, -1200.0F})
-    codes.push_back(run.next({releasing(240, amount)}));
-  EXPECT_THAT(codes, ElementsAre(70, 70, 70, 0));
 }
 
 TEST_P(Unsummed, NoNumberOfOverflowsIsKept) {
@@ -239,6 +238,19 @@ TEST(AtRoundOff, FaintJumpsAtRandomStepsGoBackOnlyThreeTimes) {
   for (const std::int64_t step : {140, 240, 275, 320})
     codes.push_back(run.next({releasing(step, -0.1F - 1e-4F * static_cast<float>(step))}));
   EXPECT_THAT(codes, ElementsAre(70, 70, 70, 0));
+}
+
+TEST(InSmallUnits, AFlipIsNoUnderflow) {
+  for (const Compress compress : {Compress::round_off, Compress::off}) {
+    const float unit = compress == Compress::off ? 0x1p-60F : 0x1p-90F;
+    const Edit shrinking = [=](Lake& lake) {
+      lake.u *= unit;
+      lake.solver.sources = [=](auto) { return std::vector{1e-4 * unit}; };
+    };
+    Starts run({compress, Water::damped});
+    EXPECT_EQ(run.next({shrinking, striking(240, 5 * unit)}), 70);
+    EXPECT_EQ(run.next({shrinking}), 0);
+  }
 }
 
 TEST(AtRoundOff, AProbeThatEndsItsStartIsNotTakenAgain) {

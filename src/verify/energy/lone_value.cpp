@@ -34,13 +34,6 @@ double mended_value(std::span<const T> now, std::span<const T> before, std::size
 template double mended_value(std::span<const float>, std::span<const float>, std::size_t);
 template double mended_value(std::span<const double>, std::span<const double>, std::size_t);
 
-// Tries that began the step with other values, as a random solver's do, cannot be compared.
-bool may_be_flips(const LoneValue& one, const LoneValue& other) {
-  if (one.mended == 0 || other.mended == 0) return false;
-  return one.before != other.before ||
-         std::abs(one.mended - other.mended) <= kProbeShare * std::abs(one.mended);
-}
-
 Origin origin_by_probe(const LoneValue& suspect, const LoneValue& probed) {
   if (probed.step != suspect.step || probed.mended == 0) return Origin::solver;
   const double response = (probed.mended / suspect.mended - 1) / kProbeShare;

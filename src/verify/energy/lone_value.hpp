@@ -19,8 +19,8 @@ enum class Origin : std::uint8_t { unknown, to_probe, flip, solver };
 struct LoneValue {
   std::int64_t step = 0;    ///< 0 if there is none.
   std::uint64_t place = 0;  ///< Its array and index, and once it is located, its rank and machine.
-  double before = 0;
-  double after = 0;  ///< No note holds it.
+  double before = 0;        ///< No note holds this value, or the next.
+  double after = 0;
   /// With one bit of its exponent flipped back, if that makes its change like its neighbours'. Or
   /// 0.
   double mended = 0;
@@ -30,9 +30,6 @@ struct LoneValue {
 /// The `mended` of the value at `index`.
 template <class T>
 double mended_value(std::span<const T> now, std::span<const T> before, std::size_t index);
-
-/// Whether two tries may have had the same value there, with one bit flipped.
-bool may_be_flips(const LoneValue& one, const LoneValue& other);
 
 /// What a probe has shown of `suspect`, by the lone value of its own step.
 Origin origin_by_probe(const LoneValue& suspect, const LoneValue& probed);

@@ -62,20 +62,6 @@ bool has_same_size(const Situation& situation, const Sighting& now) {
   });
 }
 
-/// Whether a lone value of another size in each try is the solver's. Damage that strikes the very
-/// same value in the very same step again is a stuck bit, which the tries would agree on.
-bool is_random_release(const Situation& situation, const Sighting& now) {
-  int again = 0;
-  bool may_be_stuck = true;
-  for (const Sighting& then : situation.earlier) {
-    if (now.lone.step == 0 || then.lone.step != now.lone.step) continue;
-    if (then.lone.place != now.lone.place) continue;
-    ++again;
-    may_be_stuck &= may_be_flips(then.lone, now.lone);
-  }
-  return again >= kMostTries - 1 && !may_be_stuck;
-}
-
 bool has_come_again(const Situation& situation, const Sighting& now) {
   int tries = 0;
   bool has_moved = false;
@@ -102,8 +88,8 @@ bool has_come_again(const Situation& situation, const Sighting& now) {
     return is_last_try && (!is_local(now) || are_all_alike);
   }
   if (!is_last_try || now.cause == Setback::kNotFinite) return false;
-  if (now.spread == Spread::one_value)
-    return now.machine > 0 ? has_moved && now.step > 0 : is_random_release(situation, now);
+  // A bad word of memory also gives another size in each try, but only on its machine.
+  if (now.spread == Spread::one_value) return now.machine > 0 && has_moved && now.step > 0;
   // Restarts all round alike. Passes in one process do not, and chaos parts them.
   const bool may_part =
       situation.fidelity == Fidelity::round_off && situation.way_back == WayBack::no_checkpoint;

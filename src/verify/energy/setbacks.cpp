@@ -84,8 +84,7 @@ bool SetbackNotes::add(const Sighting& sighting) const {
   if (const LoneValue& lone = sighting.lone; lone.step > 0) {
     write({kOfLoneValue | kSpread.put(static_cast<int>(lone.origin)) | kStart.put(start_) |
                kStepAfterFirst.put(lone.step - sighting.first_step),
-           std::bit_cast<std::int64_t>(lone.place), std::bit_cast<std::int64_t>(lone.before),
-           std::bit_cast<std::int64_t>(lone.mended)});
+           std::bit_cast<std::int64_t>(lone.place), std::bit_cast<std::int64_t>(lone.mended), 0});
   }
   return write(words);
 }
@@ -151,8 +150,7 @@ std::vector<Sighting> SetbackNotes::read() {
     if (sighting.lone.origin == Origin::flip) continue;
     sighting.lone = {.step = sighting.first_step + kStepAfterFirst.get(words[0]),
                      .place = std::bit_cast<std::uint64_t>(words[1]),
-                     .before = std::bit_cast<double>(words[2]),
-                     .mended = std::bit_cast<double>(words[3]),
+                     .mended = std::bit_cast<double>(words[2]),
                      .origin = static_cast<Origin>(kSpread.get(words[0]))};
   }
   return all;

@@ -85,14 +85,15 @@ Field<double> parts_row(const Tiling& tiling, std::vector<double>& sums) {
 /// Holds the state in the arrays to a store's initial one.
 class StartComparer {
  public:
-  StartComparer(const Subject& subject, bool has_parts)
+  StartComparer(const Subject& subject, std::optional<std::uint64_t> boxes_of_parts)
       : comm_(subject.comm),
         state_(subject.state),
         tiling_(*comm_, *state_),
         then_(blank_marks(tiling_)),
-        has_parts_(has_parts) {
+        has_parts_(boxes_of_parts.has_value()),
+        has_other_boxes_(has_parts_ && boxes_of_parts != digest_of_boxes(subject)) {
     then_.recall(*subject.checkpointer);
-    if (has_parts) subject.checkpointer->recall(parts_row(tiling_, changes_));
+    if (has_parts_) subject.checkpointer->recall(parts_row(tiling_, changes_));
   }
 
   /// The first array that differs.
@@ -119,8 +120,24 @@ class StartComparer {
     return tiling_.array_of(tiling_.portion().first + static_cast<std::int64_t>(tile));
   }
 
+  /// For each array, the largest change that half of the parts of any one tile have.
+  [[nodiscard]] std::vector<double> broad_changes() const {
+    std::vector<double> largest(state_->size());
+    for (std::size_t tile = 0; tile < tiles_.size(); ++tile) {
+      std::array<double, kParts> sizes{};
+      std::ranges::transform(std::span(changes_).subspan(kParts * tile, kParts), sizes.begin(),
+                             [](double change) { return std::fmax(std::abs(change), 0); });
+      std::ranges::sort(sizes);
+      largest[array_at(tile)] = std::max(largest[array_at(tile)], sizes[kParts / 2]);
+    }
+    comm_->start_all_reduce(std::span(largest), MPI_MAX).wait();
+    return largest;
+  }
+
   // A steep background has so much variation that a pulse on it is a harmless share. But no part
   // may stand out from both the round-off of `float` and the change that most of its array has.
+  // On other boxes, coordinates round otherwise in some places only, and steep slopes magnify that.
+  // So there the change that any tile has throughout counts too, and only the marks limit it.
   [[nodiscard]] std::optional<std::int64_t> first_odd_tile() const {
     constexpr int kOctaves = 64;
     constexpr double kOverTheMedian = 32;
@@ -138,12 +155,14 @@ class StartComparer {
     comm_->start_all_reduce(std::span(loudest), MPI_MAX).wait();
     comm_->start_all_reduce(std::span(squares_by_octave), MPI_SUM).wait();
     std::vector<double> most = state_->largest();
+    const auto broad = has_other_boxes_ ? broad_changes() : std::vector<double>(most.size());
     for (std::size_t array = 0; array < most.size(); ++array) {
       const auto own = std::span(squares_by_octave).subspan(kOctaves * array, kOctaves);
       std::partial_sum(own.begin(), own.end(), own.begin());
       const auto median = std::ranges::lower_bound(own, own.back() / 2) - own.begin();
       const double share = kSigmas * 0x1p-23 + kOverTheMedian * std::exp2(-median);
-      most[array] = std::max(2 * kFloatShare * most[array], share * loudest[array]);
+      most[array] = std::max(
+          {2 * kFloatShare * most[array], share * loudest[array], kOverTheMedian * broad[array]});
     }
     std::int64_t first = tiling_.portion().total;
     for (std::size_t i = 0; i < changes_.size(); ++i) {
@@ -188,6 +207,7 @@ class StartComparer {
   Marks then_;
   Marks now_;
   bool has_parts_;
+  bool has_other_boxes_;
   std::vector<TileSums> tiles_;
   std::vector<double> changes_;  ///< Of each part's sum, or of each tile's if the store has none.
 };
@@ -220,7 +240,7 @@ std::string Checks::compare_initial_tiles(const Identity& stored) {
   if (stored.start_digest.value_or(start_digest_) == start_digest_ || start_digest_ == 0 ||
       !stored.initial || !alike(*stored.initial, record_.identity.initial.value(), kFloatShare))
     return "";
-  StartComparer comparer(subject_, stored.has_start_parts);
+  StartComparer comparer(subject_, stored.boxes_of_start_parts);
   std::optional<std::size_t> array;
   in_place_of_the_state(subject_, initial_.value(),
                         [&] { array = comparer.departure(harmless_once(tolerance_)); });
@@ -241,8 +261,8 @@ void Checks::keep_initial_tiles(std::int64_t steps_done) {
     parts = sum_parts(tiling, std::identity());
   };
   // The tiles' owners are peers that a rank with a state at rest has no other reason to connect to.
-  identity.has_start_parts = start_digest_ != 0;
-  if (identity.has_start_parts) {
+  if (start_digest_ != 0) {
+    identity.boxes_of_start_parts = digest_of_boxes(subject_);
     steps_done == 0 ? measure() : in_place_of_the_state(subject_, *initial_, measure);
     subject_.checkpointer->keep(parts_row(tiling, parts));
   }

@@ -60,9 +60,9 @@ TEST(JumpTest, OnlyARiseAsSteepAsAWaveletsIsAnOnset) {
     std::optional<Jump> jump;
     for (std::int64_t step = 1; step <= 100; ++step) {
       const auto time = static_cast<double>(step);
-      jump = test.hold({step, energy_at(time) * (step == 100 ? 2 : 1),
-                        energy_at(time) - energy_at(time - 1)},
-                       {});
+      jump = test.hold(
+          {step, energy_at(time) * (step == 100 ? 2 : 1), energy_at(time) - energy_at(time - 1)},
+          {});
     }
     return jump.value().is_in_onset;
   };

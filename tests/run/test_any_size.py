@@ -71,6 +71,29 @@ def test_so_does_one_on_a_gradient_but_no_round_off(shape: str, tmp_path: Path) 
     assert "another state" in start(solve, "uniform", 4, uniform + pulse / 1000)""", tmp_path)
 
 
+@pytest.mark.parametrize(("origin", "first"), [
+    (0, "np.sin(10 * x) * np.cos(0.3 * z)"),
+    (100, "np.cos(0.3 * z) + np.exp(-4 * (x - 107)**2 - (y - 9)**2 / 25)")])
+def test_coordinates_may_round_otherwise_on_other_boxes(origin: int, first: str,
+                                                        tmp_path: Path) -> None:
+    check(GRID.replace("SHAPE", "102, 32, 32") + """
+    def solve(run, rows, where, last, pulse):
+        i, y, z = np.indices(where[1][1], "f4")
+        x = np.float32(ORIGIN + rows.start * 0.1) + i * np.float32(0.1)
+        p = (FIRST + pulse[rows]).astype("f4")
+        run.protect_field("p", p, *where)
+        run.no_inputs()
+        run.no_test_steps()
+        run.solve(lambda n: np.add(p, 1, out=p), last_step=last)
+    none, broad = np.zeros((2, *grid))
+    broad[5:8, 5:9, 5:9] = 5e-5
+    assert not start(solve, "out", 2, none)
+    assert "another state" in start(solve, "out", 3, broad)
+    assert not start(solve, "out", 3, none, ranks=1)
+    assert not start(solve, "out", 4, none + 1e-7, ranks=1)
+    """.replace("FIRST", first).replace("ORIGIN", str(origin)), tmp_path)
+
+
 @pytest.mark.parametrize("layout", ["model[rows]", "model", "model[rows].view('V4')",
                                     "np.pad(model[rows], 1)"])
 def test_a_cell_of_a_large_input_shows(layout: str, tmp_path: Path) -> None:

@@ -269,7 +269,7 @@ def test_a_new_table_before_a_field_is_exact(tmp_path: Path, pace: float, steps:
 @pytest.mark.parametrize("odd", [11, 59])
 def test_a_save_does_not_confirm_a_tables_noise(tmp_path: Path, odd: int) -> None:
     """A save is due after the odd step, and the first start ends as its second pass begins."""
-    program = NEW_TABLES.replace("n in (10, 20)", f"n == {odd}").replace("lossy[-35:]", "lossy[-9:-1]")
+    program = NEW_TABLES.replace("n in (10, 20)", f"n == {odd}").replace("-35:", "-9:-1")
     program = program.replace("        taken.append(n)\n", """\
         if n in taken and "ends" in words:
             raise KeyboardInterrupt

@@ -12,7 +12,7 @@ In scaled cases, 0 of 6 restarts ended their restore with 16 snapshots, and 0 of
 | A start | The state's copies, and the second copy of any other piece. With racks, that one must lie in another rack |
 | A save | The same. It makes the other copies too if they are no more than it gives one machine of its own, or 1 MB |
 | A stop | Its own run's copies, unless the archive has the checkpoint. Other runs get the time of a save, or 2 s |
-| A run's end | Its own copies, and the other runs' unless a stop comes. A run that took no step leaves those to a later run, or to `MPI_Finalize` |
+| A run's end | Its own copies, and the other runs'. A stop ends that wait, with 75. A run that took no step gives them 2 s, and leaves the rest to a later run or to `MPI_Finalize` |
 
 The rest goes in waves (`Waves`), from the end of the first step. The pieces with the fewest copies come first, within a run and between runs. Progress is the files themselves, so it outlasts any restart.
 A wave takes no lock on the run's sets: if a save has repaired or dropped a set meanwhile, the wave's result is not counted. Other runs share one `Place::other`, so a save that must shed their copies waits for one wave.
@@ -54,6 +54,6 @@ After 12 shots, 2 of 5 starts stepped and saved, in each of three runs.
 ## What is left
 
 - The restart with eight snapshots has not been timed on separate machines. In the scaled case, the restore took 3.1 s from the vote with 16 snapshots and 2.9 with one.
-- A finished shot that the program opens again is loaded, read and mended in full before the program goes on.
+- A finished shot that the program opens again is loaded, read and mended in full before the program goes on. A program that then ends without `MPI_Finalize` may leave other runs' copies to the next job.
 - A start still fetches each part's list, and every file's name, to rank 0.
 - On disks with room for under six states, a later job takes a set that was saved while it lacked copies for one that has shed them, and leaves it with two.

@@ -61,14 +61,21 @@ Task<> Coordinator::complete_own_copies() {
   if (replicas_.has_made_copies() && !ended_archived_) co_await rewrite_roster(cluster_, roster_);
 }
 
-Task<> Coordinator::complete_other_runs(double most_s) {
+Task<bool> Coordinator::complete_other_runs(double most_s, std::function<bool()> gives_up) {
+  constexpr double kLookEvery_s = 0.005;
   other_runs_.hold_extra_copies(false);
   other_runs_.maintain_behind();
-  co_await other_runs_.await_rest(cluster_.world().now_s() + most_s);
+  const double deadline_s = cluster_.world().now_s() + most_s;
+  while (other_runs_.is_at_work() && cluster_.world().now_s() < deadline_s &&
+         !(gives_up && gives_up())) {
+    co_await cluster_.scheduler().sleep(kLookEvery_s);
+  }
+  co_await other_runs_.rest();
+  co_return !other_runs_.has_unmaintained();
 }
 
 Task<> Coordinator::rest() {
-  auto others = other_runs_.await_rest(0);
+  auto others = other_runs_.rest();
   co_await replicas_.rest();
   co_await others;
 }

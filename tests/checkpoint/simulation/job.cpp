@@ -379,7 +379,8 @@ Task<> Job::work() {
     note("saved " + set_name(newest()->id()));
     observer_.saved(*this, begun_s);
   }
-  co_await coordinator_->complete_other_runs();
+  auto others = coordinator_->complete_other_runs();
+  co_await others;
   co_await coordinator_->complete_own_copies();
   co_await coordinator_->rest();
   if (plan_.doubts_archive) coordinator_->archiver().doubt_all();

@@ -98,5 +98,5 @@ The test for state that is not protected compares two results value by value, un
 
 - A faint source of a `step(n)` can move unseen if the round-off of all the others changes in the same start, or if it spans dozens of cubes. A launcher's restart compares no parts.
 - So can a faint pulse on a gradient, if it covers half of the array, or is under about 4e-5 of the background. On other boxes, so can one of more than a few nodes: see [the round-off of coordinates](bugs/round-off-of-coordinates-was-refused.md).
-- A struct that has both floats and doubles is read as doubles (`edited_float_beside_doubles_is_missed`). No fix was tried. To judge the halves for each of a form's 16 sums would cover long lists of structs whose size divides 64 bytes.
+- [A float beside doubles](bugs/a-float-beside-doubles-was-missed.md) is still missed in a struct whose size does not divide 64 bytes.
 - A finished store of 0.7 has no tiles of its inputs or sources, and gains them only with its next step.

@@ -33,6 +33,7 @@ struct InputForm {
   std::vector<double> zero_slack{};  ///< Of `sums`, for zeros that a sum in `double` has missed.
   /// Of bytes of unknown type. See `Halves`. It is not stored either.
   bool may_be_floats = false;
+  std::vector<std::int64_t> sums_of_floats{};  ///< Those of such low halves. Not stored.
   static auto fields(auto& s) {
     return std::tie(s.order, s.bytes, s.digest, s.sums, s.root_sums, s.norms);
   }

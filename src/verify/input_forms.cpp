@@ -108,7 +108,7 @@ InputForm with_sums(const comm::Communicator& comm, const InputPart& values,
     for_each_value<float>(values.bytes.subspan(offset, length),
                           [&](double value) { halves.add(value, place++); });
   });
-  form.may_be_floats = halves.may_be_floats(comm);
+  halves.judge(comm, form);
   return form;
 }
 

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <cstring>
 #include <functional>
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -93,15 +94,20 @@ class Halves {
   void add(double value, std::uint64_t place) {
     const bool is_wild = std::abs(value) > 1e12 || std::isnan(value) ||
                          (std::abs(value) < 1e-12 && std::abs(value) >= FLT_MIN);
-    if (is_wild) surplus_ += place % 2 == 0 ? 1 : -2;
+    if (is_wild) surpluses_[place / 2 % surpluses_.size()] += place % 2 == 0 ? 1 : -2;
   }
-  /// Whether the low halves are wild at most twice as often as the high ones. Collective.
-  [[nodiscard]] bool may_be_floats(const comm::Communicator& comm) const {
-    return comm.all_reduce(surplus_, MPI_SUM) <= 0;
+  /// Halves may be floats if the low ones are wild at most twice as often as the high ones. A
+  /// struct may have both types, so each of the form's sums is judged too. Collective.
+  void judge(const comm::Communicator& comm, InputForm& form) {
+    comm.start_all_reduce(std::span<std::int64_t>(surpluses_), MPI_SUM).wait();
+    form.may_be_floats = std::reduce(surpluses_.begin(), surpluses_.end()) <= 0;
+    for (std::size_t i = 0; i < surpluses_.size(); ++i) {
+      if (surpluses_[i] <= 0) form.sums_of_floats.push_back(2 * static_cast<std::int64_t>(i));
+    }
   }
 
  private:
-  std::int64_t surplus_ = 0;
+  std::array<std::int64_t, InputForm::kSums / 2> surpluses_{};
 };
 
 /// Takes a rank's bytes from `offset` on, which are those from `place` on in an order.

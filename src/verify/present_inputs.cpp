@@ -115,7 +115,13 @@ Kind change_of(const InputForm& then, const InputForm& now, const InputColumn& c
     if (now.bytes % sizeof(double) != 0 || !are_near(floats, count)) return kCertain;
     // The low half of what is read as a double may be a number of its own.
     if (now.may_be_floats) return kAsFloats;
-    return are_rounded(floats, count) ? kPossible : kLikely;
+    const bool has_other_floats = std::ranges::any_of(now.sums_of_floats, [&](std::size_t sum) {
+      return sum < floats && !are_near(sum, sum + 1);
+    });
+    if (!are_rounded(floats, count)) return has_other_floats ? kAsFloats : kLikely;
+    // A few doubles can pass for floats by chance.
+    constexpr std::int64_t kBytesThatTell = 16 * InputForm::kSums * sizeof(float);
+    return has_other_floats && now.bytes >= kBytesThatTell ? kAsFloats : kPossible;
   }
   if (!are_near(0, count)) return kCertain;
   return are_rounded(0, count) ? kNone : kPossible;
@@ -352,6 +358,7 @@ void for_each_field(InputSummaries& summaries, const auto& each) {
       for (InputForm& form : column.forms) {
         for (auto* slack : {&form.slack, &form.root_slack, &form.zero_slack}) each(*slack);
         each(form.may_be_floats);
+        each(form.sums_of_floats);
       }
     }
   }

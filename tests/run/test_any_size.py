@@ -145,6 +145,29 @@ def test_bytes_of_no_type_count_as_floats_unless_they_are_doubles(tmp_path: Path
         assert not start(solve, "d" + folder, 2, doubles, **named)""", tmp_path)
 
 
+def test_so_do_the_floats_of_a_struct_that_has_doubles(tmp_path: Path) -> None:
+    check(GRID.replace("SHAPE", "2, 2, 2") + """
+    def solve(run, rows, where, last, values):
+        w = np.zeros(where[1][1])
+        run.protect_field("w", w, *where)
+        run.input("model", values.view(f"V{values.itemsize}"))
+        run.no_test_steps()
+        run.solve(lambda n: None, last_step=last)
+    named = dict(checkpoint_fingerprint="shot")
+    for layout, count, factor in (("f8,f4,f4", 1, 1.1), ("f8,f4,f4", 200, 1.001),
+                                  ("f8,f4,f4,f8,f8", 3, 2), ("f8,f4,f4,f8,f8", 600_000, 1.01)):
+        cells, folder = np.zeros(count, layout), f"{count}"
+        for number, name in enumerate(cells.dtype.names):
+            cells[name] = np.linspace(1500, 4000, count) / (7.7 + number)  # No tame low half.
+        assert not start(solve, folder, 1, cells, **named)
+        edited = cells.copy()
+        edited["f1"][count // 2] *= factor
+        assert "has other values" in start(solve, folder, 2, edited, **named), folder
+        cells["f0"] *= 1 + 1e-13
+        cells["f1"] = rounded(cells["f1"])
+        assert not start(solve, folder, 2, cells, **named), ("rounded", folder)""", tmp_path)
+
+
 def test_so_does_one_beside_fill_values_and_on_other_boxes(tmp_path: Path) -> None:
     check(GRID.replace("SHAPE", "96, 64, 64") + """
     def solve(run, rows, where, last, model):

@@ -1,20 +1,20 @@
 """A changed input is refused.
 
-Each cell of an input with no type is a struct of a double and two floats. The first float of one
-cell is doubled. With `control`, the second is.
+Each cell of an input with no type is a struct of two floats between two doubles. The first float
+of one cell is doubled. With `control`, the second is.
 """
 from _rig import CONTROL, client, job, verdict
 
 PROGRAM = '''
 grid, box = (2, 8, 8), ((comm.rank, 0, 0), (1, 8, 8))
-cells, w = np.ones(64, "f8,f4,f4"), np.zeros(box[1])
-cells["f0"] = np.sin(np.arange(64) + comm.rank)
+cells, w = np.ones(64, "f8,f4,f4,f8"), np.zeros(box[1])
+cells["f0"] = cells["f3"] = np.sin(np.arange(64) + comm.rank)
 if sys.argv[1] == "2":
     cells[sys.argv[2]][5] *= 2
 with sbx.exit_on_error(), sbx.Run(comm, steps=40, compress="off", progress=False,
                                   checkpoint_folder="out", checkpoint_fingerprint="a") as run:
     run.protect_field("w", w, grid, box)
-    run.input("model", cells.view("V16"))
+    run.input("model", cells.view("V24"))
     run.no_test_steps()
     run.solve(lambda n: None, last_step=int(sys.argv[1]))
 '''

@@ -137,10 +137,11 @@ class StartComparer {
   // A steep background has so much variation that a pulse on it is a harmless share. But no part
   // may stand out from both the round-off of `float` and the change that most of its array has.
   // On other boxes, coordinates round otherwise in some places only, and steep slopes magnify that.
-  // So there the change that any tile has throughout counts too, and only the marks limit it.
+  // So there an eighth of the array is enough, if that is 3 tiles. A change that any one tile has
+  // throughout also counts, but only up to a higher floor, since it may be a wide pulse's.
   [[nodiscard]] std::optional<std::int64_t> first_odd_tile() const {
     constexpr int kOctaves = 64;
-    constexpr double kOverTheMedian = 32;
+    constexpr double kOverTheUsual = 32;
     std::vector<double> loudest(state_->size());
     std::vector<double> squares_by_octave(kOctaves * state_->size());
     for (std::size_t i = 0; i < changes_.size(); ++i) {
@@ -159,10 +160,13 @@ class StartComparer {
     for (std::size_t array = 0; array < most.size(); ++array) {
       const auto own = std::span(squares_by_octave).subspan(kOctaves * array, kOctaves);
       std::partial_sum(own.begin(), own.end(), own.begin());
-      const auto median = std::ranges::lower_bound(own, own.back() / 2) - own.begin();
-      const double share = kSigmas * 0x1p-23 + kOverTheMedian * std::exp2(-median);
-      most[array] = std::max(
-          {2 * kFloatShare * most[array], share * loudest[array], kOverTheMedian * broad[array]});
+      const auto tiles = static_cast<double>(tiling_.tiles_of(array));
+      const double widespread = has_other_boxes_ ? std::clamp(3 / tiles, 0.125, 0.5) : 0.5;
+      const auto usual = std::ranges::lower_bound(own, widespread * own.back()) - own.begin();
+      const double share = kSigmas * 0x1p-23 + kOverTheUsual * std::exp2(-usual);
+      const double floor = 2 * kFloatShare * most[array];
+      most[array] = std::max(std::fmin(std::fmax(kOverTheUsual * broad[array], floor), 4 * floor),
+                             share * loudest[array]);
     }
     std::int64_t first = tiling_.portion().total;
     for (std::size_t i = 0; i < changes_.size(); ++i) {

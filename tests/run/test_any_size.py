@@ -61,6 +61,9 @@ def test_so_does_one_on_a_gradient_but_no_round_off(shape: str, tmp_path: Path) 
     for last, ranks in (3, 2), (4, 1):
         for moved in layers + np.roll(pulse, 1, 2), layers + np.roll(pulse, 7, 0), layers:
             assert "another state" in start(solve, "out", last, moved, ranks=ranks)
+    wide = 100 * np.exp(-((x - 5)**2 + (y - 5)**2 + (z - 5)**2) / 2)
+    if x.size > 4096:
+        assert "another state" in start(solve, "out", 4, first + wide, ranks=1)
     noise = np.random.default_rng(2).standard_normal(grid)
     for same in (first * (1 + 3e-6), first * (1 + 3e-6 * noise), layers + pulse * (1 + 1e-3),
                  np.where(x < 2, rounded(first.astype("f4")), first)):
@@ -73,7 +76,8 @@ def test_so_does_one_on_a_gradient_but_no_round_off(shape: str, tmp_path: Path) 
 
 @pytest.mark.parametrize(("origin", "first"), [
     (0, "np.sin(10 * x) * np.cos(0.3 * z)"),
-    (100, "np.cos(0.3 * z) + np.exp(-4 * (x - 107)**2 - (y - 9)**2 / 25)")])
+    (100, "np.cos(0.3 * z) + np.exp(-4 * (x - 107)**2 - (y - 9)**2 / 25)"),
+    (50, "np.cos(0.3 * z) + np.exp(-200 * (x - 57.05)**2 - 2 * (y - 9)**2 - 2 * (z - 9)**2)")])
 def test_coordinates_may_round_otherwise_on_other_boxes(origin: int, first: str,
                                                         tmp_path: Path) -> None:
     check(GRID.replace("SHAPE", "102, 32, 32") + """

@@ -51,3 +51,10 @@ def judge_change(old, change, ranks=2):
         verdict(True, "refused: " + job.said())
     error = distance(job.must().result, folder("right", **old | change).job().must().result)
     verdict(error < 1e-6, f"exit code 0 with the old result, which is {error:.1%} off")
+
+
+def judge_resume(old, change, ranks=2):
+    """A run has ended for now at step `stop`. The change leaves its stored steps as they are, so the command must go on to the end."""
+    job = folder("job", **old).job().must().settings(**old | change | dict(stop=-1)).job(ranks=ranks)
+    errors = [line for line in job.log.splitlines() if "Error:" in line]
+    verdict(job.code == 0, f"exit code {job.code}" + (f": {errors[0] if errors else job.said()}" if job.code else ""))

@@ -1,6 +1,7 @@
 """Surveys, against the field of a point source and that of its image."""
 import contextlib
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -243,6 +244,10 @@ def test_a_change_of_permissions_leaves_shots_finished(tmp_path: Path) -> None:
         path.chmod(0o750)
     assert skipped(solve(run_file, out, [1])) == [True] * 3
     shutil.copytree(out.rename(tmp_path / "backup"), out)
+    assert skipped(solve(run_file, out, [1])) == [True] * 3
+    # That start has taken the files' new stamps, so the next needs no digest, and reads none.
+    for receipts in out.glob("shot_*/.receipts"):
+        receipts.write_text(re.sub("/[0-9a-f]{16}", "/" + "0" * 16, receipts.read_text()))
     assert skipped(solve(run_file, out, [1])) == [True] * 3
     # A copy opens its shots, and so gets branches of their stores.
     assert skipped(solve(run_file, shutil.copytree(out, tmp_path / "copy"), [1])) == [False] * 3

@@ -26,7 +26,7 @@ A machine can hold half as much again of a set as is its part. A checkpoint that
 ## Why it detects no less
 
 - A start still reads the state, the records, all that was kept since the parent, 4 MB a rank of the smallest arrays, each piece with one copy, and whatever the nodes have just rescued. Only for those could a fall back by one checkpoint help.
-- The other arrays are read by the first scrub, by the wave that copies them, and at the run's end. Each start's scrub begins elsewhere.
+- The waves read every copy of the other arrays, once in each start, and a stop or an end waits for that.
 - If a piece then has no good copy, the roster says so (format 7), and the next start reads everything and falls back to the anchor or the archive. That costs one more restart.
 
 ## What was tried

@@ -181,6 +181,20 @@ std::string keep_large_array(Schedule& schedule) {
   return piece_name({saved.sets.back().id, 0});
 }
 
+TEST(Behind, ReadsTheArraysThatTheStartHasOnlyCounted) {
+  Schedule schedule(1, 4, 0);
+  const std::string name = keep_large_array(schedule);
+  schedule.plan.saves = 2;
+  const Manifest saved = schedule.run().newest().value();
+  schedule.site().machines[0].disk.damage(name);
+  // As in a stop, which has no last reading of its own.
+  schedule.plan.reads_results = false;
+  schedule.plan.saves = 0;
+  schedule.judge().damaged(name);
+  EXPECT_EQ(schedule.run().failure(), "");
+  EXPECT_EQ(schedule.judge().good_copies(saved, schedule.plan.machines).at(name), 3);
+}
+
 TEST(Behind, AStartFallsBackPastAnArrayThatItsForerunnerFoundLost) {
   Schedule schedule(1, 4, 0);
   schedule.plan.settings.is_large = true;

@@ -51,6 +51,13 @@ void Replicas::add(const Held& held) {
   }
 }
 
+void Replicas::inherit(const PieceSet& set, Quota quota, bool is_unread) {
+  Held held{.set = set, .quota = quota, .is_behind = true};
+  if (!is_unread) return add(held);
+  for (int p = 0; p < std::ssize(set.pieces); ++p) held.unread.insert(held.unread.end(), p);
+  remember(held);
+}
+
 Task<> Replicas::adopt(std::vector<Held> sets) {
   auto work = repair(std::move(sets), Scope::least);
   if (const auto failure = co_await work) throw Error(*failure);

@@ -34,6 +34,8 @@ class Replicas {
   Task<ListHolders> put_list(const PieceSet& set);
   /// A set whose holders are known to have it.
   void add(const Held& held);
+  /// One that a start has given its least copies. If it `is_unread`, `mend_behind` reads them all.
+  void inherit(const PieceSet& set, Quota quota, bool is_unread);
   /// Sets whose copies have only been counted by name. It gives each piece its least, or throws.
   Task<> adopt(std::vector<Held> sets);
   /// The next `mend` brings the part up to this, if it is known.

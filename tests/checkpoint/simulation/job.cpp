@@ -348,7 +348,7 @@ Task<> Job::work() {
     }
   }
   const std::vector<PieceSet> sets = newest() ? newest()->sets : std::vector<PieceSet>();
-  if (sets.size() > 1) {
+  if (sets.size() > 1 && plan_.reads_results) {
     const PieceSet& kept = sets.back();
     expect(kept.items[0]);
     co_await coordinator_->recall(kept.items[0].name);
@@ -386,7 +386,7 @@ Task<> Job::work() {
   if (plan_.doubts_archive) coordinator_->archiver().doubt_all();
   archived_ = co_await coordinator_->drain();
   if (archived_ && plan_.settings.has_archive && newest()) observer_.archived(*this);
-  co_await coordinator_->require_results();
+  if (plan_.reads_results) co_await coordinator_->require_results();
   if (plan_.finishes) co_await coordinator_->retire();
   if (plan_.records_end) co_await coordinator_->end();
   observer_.finished(*this);

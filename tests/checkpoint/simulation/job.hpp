@@ -44,6 +44,7 @@ struct JobPlan {
   std::string racks;           ///< A letter for each machine of the site, or empty.
   std::size_t most_parts = 2;  ///< Then the oldest is erased.
   bool reads_series = true;    ///< All of it, as it starts.
+  bool reads_results = true;   ///< A kept array as it starts, and all copies as it ends.
   bool starts_over = false;    ///< It gives up the steps that it has restored.
   std::int64_t padding_bytes = 0;  ///< In each piece.
   std::int64_t lasting_bytes = 0;  ///< More of it, in those of kept arrays and frames.

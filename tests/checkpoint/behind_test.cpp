@@ -108,6 +108,24 @@ TEST(Behind, OnlyLastCopiesGoAheadOfASaveThatIsDueAtOnce) {
   EXPECT_EQ(verdict(history.schedule, story), "");
 }
 
+TEST(Behind, AShotKeepsItsRecordsThoughNoJobEndsItsRepair) {
+  History history(0, 4, 5);
+  const auto story = [&] {
+    begin_survey(history);
+    history.plan.pause_s = 10;
+    for (std::size_t loss = 0; loss < 5; ++loss) {
+      replace(history, loss % 4);
+      // So the shot gets only its second copies.
+      fail_before_a_save(history);
+      Job& job = history.launch_survey(1);
+      history.site.run_for(9);
+      job.kill();
+    }
+    history.tend();
+  };
+  EXPECT_EQ(verdict(history.schedule, story), "");
+}
+
 /// Cuts a job short within a second of its restore, while it is making copies.
 void cut_short(History& history) {
   Site& site = history.site;

@@ -51,6 +51,8 @@ Task<> OtherRuns::restore_copies(Opened& other) {
   const Placement ring = ring_of(other);
   std::vector<std::pair<Manifest, Cover>> needed = co_await find_needed(other);
   bool has_repaired = false;
+  const int fewest = at_hand_->fewest;
+  std::optional<int> fewest_left;
   for (auto& checkpoint : needed) {
     other.manifest = std::move(checkpoint.first);
     other.cover = checkpoint.second;
@@ -61,15 +63,25 @@ Task<> OtherRuns::restore_copies(Opened& other) {
     if (lack == Lack::shed_copies) {
       if (const bool fits = co_await has_room_for_extras(other, ring); !fits) continue;
     }
-    require_turn(fewest_copies(other, ring));
-    if (!std::exchange(has_repaired, true) && !std::exchange(at_hand_->is_begun, true)) {
-      cluster_->world().say(fmt::format("the run of {} has lost copies, which are made again",
-                                        folder_of(*other.stores)));
-      repaired_[other.run()] = other.holders;
+    // Each has its own turn, since an anchor may have fewer copies than the furthest.
+    at_hand_->fewest = fewest;
+    try {
+      require_turn(fewest_copies(other, ring));
+      has_repaired = true;
+      if (!std::exchange(at_hand_->is_begun, true)) {
+        cluster_->world().say(fmt::format("the run of {} has lost copies, which are made again",
+                                          folder_of(*other.stores)));
+        repaired_[other.run()] = other.holders;
+      }
+      unshed_.reset();
+      co_await repair(other, ring);
+    } catch (const GivesWay&) {
+      fewest_left = std::min(fewest_left.value_or(at_hand_->fewest), at_hand_->fewest);
     }
-    unshed_.reset();
-    co_await repair(other, ring);
   }
+  if (!fewest_left) co_return;
+  at_hand_->fewest = *fewest_left;
+  throw GivesWay();
 }
 
 Task<std::vector<std::pair<Manifest, Cover>>> OtherRuns::find_needed(const Opened& other) const {
@@ -260,7 +272,12 @@ OtherRuns::Lack OtherRuns::find_lack(const Opened& other, const Placement& ring)
 }
 
 int OtherRuns::fewest_copies(const Opened& other, const Placement& ring) const {
-  if (has_rescued_to_take(other) || !can_read(other)) return 1;
+  const auto has_manifest = [&](int machine) { return other.has_manifest(machine); };
+  // The records are small, and no piece is of use without them.
+  if (4 * std::ranges::count_if(ring.ring(), has_manifest) <= 3 * std::ssize(ring.ring()) ||
+      has_rescued_to_take(other) || !can_read(other)) {
+    return 1;
+  }
   Retention listed;
   retain(listed, other.manifest);
   auto fewest = std::ssize(cluster_->names());
@@ -297,7 +314,22 @@ Task<> OtherRuns::repair(Opened& other, const Placement& ring) {
                     folder_of(*other.stores)));
   }
 
-  // The manifest comes last, so that the next start goes on if this one is cut short.
+  request::Log log{Event("copies_restored", manifest.id().step), Sync::with_name};
+  log.event->with("checkpoint", set_name(manifest.id()));
+  log.place = Place::other;
+  // It tells `sbx verify` to expect the extra copies again.
+  std::vector<int> told;
+  for (const int machine : writable) {
+    if ((is_whole && other.is_large_enough) || !other.has_manifest(machine))
+      told.push_back(cluster_->keepers()[machine]);
+  }
+  auto logged = cluster_->calls().ask_all(told, log, cluster_->deadline_s());
+  co_await logged;
+}
+
+Task<> OtherRuns::copy_records(const Opened& other, const Placement& ring,
+                               std::set<int> writable) const {
+  const Manifest& manifest = other.manifest;
   std::vector<int> keepers;
   std::vector<int> lacking;
   for (const int machine : writable) {
@@ -318,13 +350,6 @@ Task<> OtherRuns::repair(Opened& other, const Placement& ring) {
   const request::PutRecord put{Place::other, manifest_name(manifest.id()), seal(manifest)};
   auto round = cluster_->calls().ask_all(lacking, put, cluster_->deadline_s());
   throw_if_final(co_await round);
-  request::Log log{Event("copies_restored", manifest.id().step), Sync::with_name};
-  log.event->with("checkpoint", set_name(manifest.id()));
-  log.place = Place::other;
-  // It tells `sbx verify` to expect the extra copies again.
-  const std::vector<int>& told = is_whole && other.is_large_enough ? keepers : lacking;
-  auto logged = cluster_->calls().ask_all(told, log, cluster_->deadline_s());
-  co_await logged;
 }
 
 std::set<int> OtherRuns::unfit_machines(const Opened& other) const {
@@ -424,8 +449,13 @@ Task<bool> OtherRuns::copy_pieces(Opened& other, const Placement& ring, std::set
       all.push_back(std::move(need));
     }
   }
+  // The records follow the second copies, since the rest may take many starts. Until then their
+  // absence tells the next job to go on, however small that is.
+  bool has_records = false;
   while (!needs.empty()) {
     std::vector<Need> wave = waves.take(needs);
+    if (wave.front().holders().size() > 1 && !std::exchange(has_records, true))
+      co_await copy_records(other, ring, writable);
     require_turn(static_cast<int>(wave.front().holders().size()));
     for (Need& need : wave)
       std::ranges::move(std::exchange(need.donors, {}), std::back_inserter(need.holders()));
@@ -439,6 +469,7 @@ Task<bool> OtherRuns::copy_pieces(Opened& other, const Placement& ring, std::set
       if (has_gained && waves.can_add_to(need)) needs.push_back(std::move(need));
     }
   }
+  if (!has_records) co_await copy_records(other, ring, writable);
   for (const Need& need : all) {
     if (!need.holders().empty()) other.holders[{need.set->id, need.rank}] = need.holders();
   }

@@ -1,0 +1,37 @@
+# Whole runs of 0.8 against 0.7
+
+Are whole runs on one host slower than 0.7's? **Their medians are 4 to 9% longer, but each lies inside 0.7's own range.** Only a longer end shows clearly: 0.5 to 1.4 s in a closed box.
+
+These are f8a1cfeb (0.7) and b99869ff, in three alternating turns on a quiet host of 32 cores (AMD EPYC). The three workloads ran side by side, each on four ranks at 25 MB/s a rank:
+
+```sh
+python3 -m bench.overhead --repeats 1 --seed 6473 --keep FOLDER WORKLOAD   # shot, box_shot, long --grid 64 64 16
+```
+
+The seed is new. Each answer was held against an uncompressed run of the same commit, and all 30 kept their limits. Each cell lists the turns in order.
+
+| Run | 0.7, s | 0.8, s | Medians | 0.7's step, ms | 0.8's step, ms |
+| --- | --- | --- | --- | --- | --- |
+| `shot` | 27.8, 29.7, 33.6 | 29.0, 35.0, 31.2 | +5% | 8.71, 9.73, 11.42 | 9.29, 12.34, 10.65 |
+| Its second shot | 26.1, 26.0, 28.4 | 26.5, 32.1, 27.2 | +4% | 9.34, 9.15, 10.43 | 9.55, 11.97, 9.68 |
+| `box_shot` | 24.1, 27.1, 33.2 | 26.3, 32.4, 29.5 | +9% | 6.95, 8.43, 11.10 | 7.63, 10.34, 9.15 |
+| Its second shot | 23.8, 24.9, 26.0 | 24.6, 28.9, 25.8 | +4% | 7.94, 8.40, 9.09 | 8.14, 9.84, 8.55 |
+| `long` | 35.0, 37.4, 42.4 | 38.6, 43.5, 40.4 | +8% | 0.49, 0.56, 0.65 | 0.55, 0.66, 0.60 |
+
+0.8 was slower in all runs of the first two turns, and quicker in all of the third. The cores waited under 0.3 s for the host in any turn, yet 0.7's own step drifted by 14 to 60%.
+So three turns neither show nor rule out a step that is a few percent slower.
+
+The counts and errors were the same in each turn:
+
+| Run | 0.7's end, s | 0.8's end, s | Steps to judge | MB sent | Errors of state and traces, both |
+| --- | --- | --- | --- | --- | --- |
+| `shot` | 3.1, 3.5, 3.3 | 3.0, 3.2, 3.0 | 10 to 16 | 772, both | 5.0e-6, 1.8e-6 |
+| Its second shot | 2.6, 2.5, 2.7 | 2.8, 3.1, 2.8 | 10 to 16 | 728, both | 5.3e-6, 1.9e-6 |
+| `box_shot` | 3.6, 3.5, 3.9 | 4.2, 4.5, 4.5 | 19 to 44 | 580 to 585 | 1.6e-4, 1.7e-5 |
+| Its second shot | 3.3, 3.4, 3.4 | 3.9, 4.6, 3.9 | 21 to 40 | 554 to 560 | 1.6e-4, 1.7e-5 |
+| `long` | 3.6, 4.2, 4.2 | 5.6, 5.6, 5.6 | 1,878 to 2,778 | 1,095, both | 5.3e-4, 7.5e-5 |
+
+In the closed boxes, each end of 0.8 was longer than any of 0.7's. That is 2 to 4% of a run, and fits the added steps of the balance's [new test](searching-the-twin.md).
+The starts' medians differed by 0.1 s at most. Every run saved seven times, and gave up no step.
+
+Nothing here has a restart, a repair or an archive, and the commits after b99869ff were not timed. [An earlier comparison](cost-of-the-fixes-of-0-8.md) ran on a busy host.

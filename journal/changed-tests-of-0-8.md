@@ -15,7 +15,7 @@ No fault scenario's limits, timing, workload or seed changed, and the fault chec
 
 A new test, `test_a_cell_of_a_large_input_shows`, had its edited cell moved by one column while it was written. That hid `edited_cell_of_an_untyped_input_is_missed`, which is now a known issue.
 
-## From 42026222 to a57ee785
+## From 42026222 to efe02f78
 
 A model that wrote none of these read every change that is not a pure addition. It ran none of the tests.
 No scenario in `tests/faults` changed its limits, timing, workload or seed. The judge changed, and so did the simulated histories' check and one test with full disks.
@@ -46,7 +46,8 @@ No scenario in `tests/faults` changed its limits, timing, workload or seed. The 
 
 ### Scripts that left `tests/known`
 
-Each of the 22 has a file in `bugs/`. Three passed without the whole bug being gone:
+Each of the 23 has a file in `bugs/`. Four passed without the whole bug being gone:
 
 - `snapshots_hold_up_every_restart` passed at its very limit, with 3 of 6 restarts saving, and `finished_shots_hold_up_every_restart` with 2 of 5 starts. `behind_test` holds the rule, but only in simulation.
 - `generated_code_with_a_new_name_ends_the_restart` passes for the names of variables. A generated function with a new name still ends a restart, and that has neither a script nor a line in the known issues.
+- `chmod_makes_every_start_read_the_survey` is gone, but each start after a `chmod` still reads the snapshots that are in parts. The known issues say so, and no script shows it.

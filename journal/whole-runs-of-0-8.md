@@ -32,6 +32,6 @@ The counts and errors were the same in each turn:
 | `long` | 3.6, 4.2, 4.2 | 5.6, 5.6, 5.6 | 1,878 to 2,778 | 1,095, both | 5.3e-4, 7.5e-5 |
 
 In the closed boxes, each end of 0.8 was longer than any of 0.7's. That is 2 to 4% of a run, and fits the added steps of the balance's [new test](searching-the-twin.md).
-The starts' medians differed by 0.1 s at most. Every run saved seven times, and gave up no step.
+The starts' medians differed by 0.2 s at most. Every run saved seven times, and gave up no step.
 
 Nothing here has a restart, a repair or an archive, and the commits after b99869ff were not timed. [An earlier comparison](cost-of-the-fixes-of-0-8.md) ran on a busy host.

@@ -279,6 +279,10 @@ TEST(Checkpoints, AComplexValueMayHaveOneWeight) {
         sum += weights[i * weights_a_value / 2] * wave[i] * wave[i];
       return sum;
     };
+    // The ratio is the last rounded save's, and a due one is left out while another is under way.
+    rotor.solver.after_step = [&](std::int64_t done) {
+      if (done == kSteps - 5) rotor.run.save_next();
+    };
     rotor.run.solve(rotor.solver);
     EXPECT_TRUE(rotor.run.statistics().lossy_checkpoints);
     return rotor.run.statistics().checkpoint_ratio;

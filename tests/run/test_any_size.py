@@ -261,7 +261,9 @@ def test_sources_that_begin_in_turn_take_few_test_steps(tmp_path: Path) -> None:
     assert not resume(110, changed(nodes, 500, 1), changed(onsets, 120, 130))
     assert "at step 109 " in resume(111, changed(nodes, 109, 1))
     assert not resume(111, changed(nodes, 110, 1))
-    assert "at step 110 " in resume(112, nodes)""", tmp_path)
+    assert "at step 110 " in resume(112, nodes)
+    os.environ["SBX_ACCEPT_CHANGED_INPUTS"] = "1"
+    assert "has moved" in resume(112, changed(changed(nodes, 110, 1), 70, 1))""", tmp_path)
 
 
 @pytest.mark.parametrize("onset", ["alone", "shared", "overlapping", "crowded"])

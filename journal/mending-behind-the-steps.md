@@ -11,7 +11,7 @@ In scaled cases, 0 of 6 restarts ended their restore with 16 snapshots, and 0 of
 | --- | --- |
 | A start | The state's copies, and the second copy of any other piece. With racks, that one must lie in another rack |
 | A save | The same. It makes the other copies too if they are no more than it gives one machine of its own, or 1 MB |
-| A stop | Its own run's copies, unless the archive has the checkpoint. Other runs get the time of a save, or 2 s |
+| A stop | Its own run's copies and their reading, unless the archive has the checkpoint. Other runs get the time of a save, or 2 s |
 | A run's end | Its own copies, and the other runs'. A stop ends that wait, with 75. A run that took no step gives them 2 s, and leaves the rest to a later run or to `MPI_Finalize` |
 
 The rest goes in waves (`Waves`), from the end of the first step. The pieces with the fewest copies come first, within a run and between runs. Progress is the files themselves, so it outlasts any restart.
@@ -41,7 +41,7 @@ All on `snapshots_hold_up_every_restart`: 8 machines, one lost every 13 s, each 
 | Small pieces go side by side, and outside that allowance | 1 | Twice as much was copied, and the first save came too late |
 | Extra copies wait for a first save that is due within 10 s. A spare fetches its own piece once | 3 | The third saved with under a second to spare |
 
-After 12 shots, 2 of 5 starts stepped and saved, in each of three runs.
+The last row repeated in two more runs. After 12 shots, 2 or 3 of 5 starts took a step.
 **Both cases are past what their links can carry,** and the later restarts fail while the nodes alone keep two copies. Steps, a save and one machine's copies need about 15 s of each 13. The lab's job has the same loss rate on 120 times the links.
 
 | Not built | Why not |
@@ -51,9 +51,18 @@ After 12 shots, 2 of 5 starts stepped and saved, in each of three runs.
 | The nodes make third copies during the launch | Their copying of single pieces already delayed a launch from 1.4 to 4 or 6 s, by the queue that it keeps on a link |
 | Pausing the steps while the mending is behind | It would keep more copies in such a case, and take no steps |
 
+## One loss
+
+The same two cases, as network namespaces on one busy host, in turns. Nothing was timed on separate machines.
+
+| Seconds, in three runs each | Nothing stored | 8 or 9 snapshots, or 12 shots |
+| --- | --- | --- |
+| From the vote to the end of the restore | 2.4, 3.1, 2.7 | 2.5, 2.9, 2.7 |
+| From the vote to the first save, three steps on | 8.9, 9.9, 9.3 | 7.7, 8.9, 8.9 |
+| From the loss to a step of the last shot | 6.8, 7.6, 6.6 | 7.2, 5.3, 6.4 |
+
 ## What is left
 
-- The restart with eight snapshots has not been timed on separate machines. In the scaled case, the restore took 3.1 s from the vote with 16 snapshots and 2.9 with one.
 - A finished shot that the program opens again is loaded, read and mended in full before the program goes on. A program that then ends without `MPI_Finalize` may leave other runs' copies to the next job.
 - A start still fetches each part's list, and every file's name, to rank 0.
 - On disks with room for under six states, a later job takes a set that was saved while it lacked copies for one that has shed them, and leaves it with two.

@@ -65,3 +65,7 @@ Models that made or tested those fixes read these in the code. None has a script
 - An archive is one folder, which each machine lists at a stop. `renew_gather` takes 120 million reads for 100,000 long traces.
 - Over 256 doubts about archives are tested under `sbx node`, but not under plain `mpirun`.
 - A launcher inside a supervised script takes a new start time at each restart.
+- An exact run whose only source is about 1e-30 took no readings of its energy, and kept a flip.
+- A program that only reopens finished shots, and skips `MPI_Finalize`, may exit with 0 before other runs have their third copies.
+- On disks with room for under six states, a later job may leave a kept array with two copies.
+- Twenty small shots now keep 0.35 MB of marks beside their checkpoints, where 0.7 kept 0.13. That fails the limit of the older case `finished_shots_leave_raw_state`.

@@ -46,8 +46,7 @@ class Session : public std::enable_shared_from_this<Session> {
   /// The same, and then `from_root`, in one collective.
   template <class T>
   T await(const Work& work, const std::function<T()>& compute) {
-    return from_bytes<T>(await_bytes(work, [&] { return to_bytes(compute()); }),
-                         "outcome");
+    return from_bytes<T>(await_bytes(work, [&] { return to_bytes(compute()); }), "outcome");
   }
   /// Gives every rank what `compute` returns or throws on rank 0. Collective.
   template <class T>

@@ -65,7 +65,7 @@ Task<std::set<int>> Cluster::top_up(std::vector<Need> needs, Place place, const 
       }
       const int rank = placement_.handler(need.rank, *machine);
       auto& sources = orders.emplace_back(rank, order(*need.set, need.rank, rank)).second.sources;
-      std::ranges::stable_partition(sources, [&](const Source& source) {
+      std::stable_partition(sources.begin(), sources.end(), [&](const Source& source) {
         return placement_.machine_of(source.rank) == need.giver;
       });
       for (const int donor : need.donors) sources.push_back({placement_.handler(need.rank, donor)});

@@ -213,6 +213,21 @@ TEST(Behind, ReadsTheArraysThatTheStartHasOnlyCounted) {
   EXPECT_EQ(schedule.judge().good_copies(saved, schedule.plan.machines).at(name), 3);
 }
 
+TEST(Behind, AStopThatHasMetDamageReadsAllFrames) {
+  Schedule schedule(1, 4, 0);
+  schedule.plan.has_series = true;
+  const Manifest saved = schedule.run().newest().value();
+  const std::string frame = piece_name({saved.parts().at(0).set, 0});
+  for (const std::string& name : {piece_name({saved.id(), 0}), frame}) {
+    schedule.site().machines[0].disk.damage(name);
+    schedule.judge().damaged(name);
+  }
+  schedule.plan.reads_results = schedule.plan.reads_series = false;
+  schedule.plan.saves = 0;
+  EXPECT_EQ(schedule.run().failure(), "");
+  EXPECT_EQ(schedule.judge().good_copies(saved, schedule.plan.machines).at(frame), 2);
+}
+
 TEST(Behind, AStartFallsBackPastAnArrayThatItsForerunnerFoundLost) {
   Schedule schedule(1, 4, 0);
   schedule.plan.settings.is_large = true;

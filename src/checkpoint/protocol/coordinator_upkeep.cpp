@@ -57,6 +57,13 @@ Task<> Coordinator::complete_own_copies() {
   // The waves may have met damage.
   auto rest = replicas_.mend(lasting_sets());
   co_await rest;
+  // Damage seldom comes alone, and the scrub may not have come to the frames.
+  if (cluster_.bad_copies() > 0 && !kept_parts_.empty()) {
+    auto read = replicas_.reread({kept_parts_.begin(), kept_parts_.end()});
+    co_await read;
+    auto again = replicas_.mend(lasting_sets());
+    co_await again;
+  }
   // Extra copies that have filled the disks must give way to a record, which the next start needs.
   if (replicas_.has_made_copies() && !ended_archived_) co_await rewrite_roster(cluster_, roster_);
 }

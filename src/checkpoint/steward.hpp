@@ -10,7 +10,12 @@
 namespace sbx::checkpoint {
 
 /// Gives all the runs in `SBX_STORE` their copies and their archives back, with none open.
-void tend_stores(MPI_Comm comm, ReadStage read_stage);
+/// Returns false if a stop has left some without their copies.
+bool tend_stores(MPI_Comm comm, ReadStage read_stage);
+/// The same on all ranks as MPI ends. If a stop cuts that short, it calls what `on_stop_at_end`
+/// gave.
+void tend_stores_at_end(ReadStage read_stage);
+void on_stop_at_end(void (*call)());
 
 /// See `sbx::assign_archives`.
 void assign_archives(MPI_Comm comm, const std::filesystem::path& folders,

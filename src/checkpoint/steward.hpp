@@ -4,6 +4,7 @@
 #include <mpi.h>
 
 #include <filesystem>
+#include <functional>
 
 #include "store/format/stage.hpp"
 
@@ -11,10 +12,10 @@ namespace sbx::checkpoint {
 
 /// Gives all the runs in `SBX_STORE` their copies and their archives back, with none open.
 /// Returns false if a stop has left some without their copies.
-bool tend_stores(MPI_Comm comm, ReadStage read_stage);
+bool tend_stores(MPI_Comm comm, ReadStage read_stage, const std::function<bool()>& is_time_up = {});
 /// The same on all ranks as MPI ends. If a stop cuts that short, it calls what `on_stop_at_end`
 /// gave.
-void tend_stores_at_end(ReadStage read_stage);
+void tend_stores_at_end(ReadStage read_stage, const std::function<bool()>& is_time_up);
 void on_stop_at_end(void (*call)());
 
 /// See `sbx::assign_archives`.

@@ -33,7 +33,7 @@ No scenario in `tests/faults` changed its limits, timing, workload or seed. The 
 | `many_sources_outlast_the_wall_time` | 313,600 sources, for 102,400. The limit is the same | Right. It is expected to fail, and a quicker set-up had hidden the bug without mending it. The control's 9.1 s of the 10 allowed is its author's figure |
 
 The dropped check of `test_sources_that_begin_in_turn_take_few_test_steps` has since been restored, and the generated function has a line in the known issues.
-`Checkpoints.AComplexValueMayHaveOneWeight` failed now and then under load. It compares the last rounded saves of two runs, and a due save is left out while another is under way. It now asks for the save that it compares, and no other model has read that.
+`Checkpoints.AComplexValueMayHaveOneWeight` failed now and then under load. It compares the last rounded saves of two runs, and a due save is left out while another is under way. It now asks for the save that it compares. `test_a_flipped_bit_sends_the_run_back_before_it_is_saved` failed once under load, by resuming from the save before the last, and now waits for the last. Their demands are the same, but no other model has read these two changes.
 
 ### As strict, or stricter
 

@@ -75,6 +75,9 @@ with sbx.exit_on_error(), sbx.Run(comm, checkpoint_folder=folder, progress=False
         run.protect_field(name, values, GRID, box, "energy", weights=np.ones(1, kind))
     run.no_inputs()
     given: dict[str, Any] = {} if energy_kind == "none" else {"energy": energy}
+    if flip_at >= 0:  # A save that is only due may be left out, or not be over in time.
+        last_good = flip_at - flip_at % options["checkpoint_every_steps"]
+        given["after_step"] = lambda done: run.save_next() if done == last_good else None
     run.solve(advance=advance, **given)
     found = run.statistics()
 

@@ -68,4 +68,5 @@ Models that made or tested those fixes read these in the code. None has a script
 - An exact run whose only source is about 1e-30 took no readings of its energy, and kept a flip.
 - A program that only reopens finished shots, and skips `MPI_Finalize`, may exit with 0 before other runs have their third copies.
 - On disks with room for under six states, a later job may leave a kept array with two copies.
+- A tester's `stop_is_not_heard_while_a_shot_mends_the_others` fails again after later fixes: 6 to 8 s, where it had been 38 and 42026222 takes 4. The stop may be waiting for second copies.
 - Twenty small shots now keep 0.35 MB of marks beside their checkpoints, where 0.7 kept 0.13. That fails the limit of the older case `finished_shots_leave_raw_state`.

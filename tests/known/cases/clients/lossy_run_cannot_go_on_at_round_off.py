@@ -17,7 +17,9 @@ if "WORK" not in os.environ:
         first = mpirun(2, sys.executable, *sys.argv, WORK=work, LEVEL="off" if IS_CONTROL else "always")
         assert first.returncode == 75, first.stderr
         second = mpirun(2, sys.executable, *sys.argv, WORK=work, LEVEL="round_off")
-    verdict(second.returncode == 0, f"exit code {second.returncode}: {second.stderr.strip().splitlines()[-1]}")
+    # mpirun may add a warning of its own.
+    said = [line for line in second.stderr.splitlines() if line.startswith("sbx")]
+    verdict(second.returncode == 0, f"exit code {second.returncode}: {''.join(said[-1:])}")
 
 import sbx
 from mpi4py import MPI

@@ -24,6 +24,8 @@
 #include <string>
 #include <string_view>
 
+#include "shared_disk.hpp"
+
 namespace {
 
 namespace fs = std::filesystem;
@@ -168,8 +170,9 @@ void copy_for_the_checker(const std::string& draft, const fs::path& target) {
 
 int sync_with(long number, int descriptor) {
   const bool folder = S_ISDIR(mode_of(descriptor));
-  return static_cast<int>(
-      Call(folder ? "sync_folder" : "sync", watched(descriptor)).make(number, descriptor));
+  const std::string path = watched(descriptor);
+  if (auto* disk = SharedDisk::of(path)) disk->sync(descriptor);
+  return static_cast<int>(Call(folder ? "sync_folder" : "sync", path).make(number, descriptor));
 }
 
 }  // namespace
@@ -181,13 +184,23 @@ extern "C" {
 ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
   const std::string path = watched(descriptor);
   note_step(path);
+  if (auto* disk = SharedDisk::of(path)) disk->write(descriptor, static_cast<long>(count));
   return Call("write", path).make(SYS_pwrite64, descriptor, bytes, count, offset);
 }
 
 ssize_t pread(int descriptor, void* bytes, size_t count, off_t offset) {
   const bool is_launcher = std::string_view(program_invocation_short_name) == "sbx";
-  if (!Call("read", watched(descriptor), is_launcher ? "launcher" : "rank").admit()) return -1;
-  return syscall(SYS_pread64, descriptor, bytes, count, offset);
+  const std::string path = watched(descriptor);
+  if (!Call("read", path, is_launcher ? "launcher" : "rank").admit()) return -1;
+  const long got = syscall(SYS_pread64, descriptor, bytes, count, offset);
+  if (auto* disk = SharedDisk::of(path); disk != nullptr && got > 0) disk->read(descriptor, got);
+  return got;
+}
+
+int posix_fadvise(int descriptor, off_t offset, off_t count, int advice) noexcept {
+  auto* disk = SharedDisk::of(watched(descriptor));
+  if (disk != nullptr && advice == POSIX_FADV_DONTNEED) disk->drop_from_cache(descriptor);
+  return syscall(SYS_fadvise64, descriptor, offset, count, advice) == 0 ? 0 : errno;
 }
 
 ssize_t write(int descriptor, const void* bytes, size_t count) {

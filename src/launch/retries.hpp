@@ -11,6 +11,7 @@ namespace sbx::launch {
 struct FailedStart {
   std::string cause{};
   Position reached{};
+  Carried carried{};
   bool has_launched = true;   ///< Ranks began, and were not left waiting for the others to.
   bool has_finished = false;  ///< Some did, so a script may skip them from now on.
   bool was_killed = false;    ///< From outside, or with a host.
@@ -22,12 +23,12 @@ class Retries {
  public:
   /// Returns whether the fault counts as the program's.
   bool count(const FailedStart& start) {
-    const Gain gain = best_.advance(start.reached);
-    if (gain == Gain::some) strikes_ = 0;
     // A command that has never launched may be mistyped. One that has now lacks a machine.
     const bool lacks_machine = can_launch_ && !start.has_launched;
     if (start.has_launched) can_launch_ = !start.has_finished;
     const bool own_fault = !start.was_killed && !lacks_machine;
+    const Gain gain = best_.advance(start.reached, start.carried, !own_fault);
+    if (gain == Gain::some) strikes_ = 0;
     const bool is_repeated_bug = gain == Gain::none && start.cause == last_cause_ &&
                                  start.reached.runs > 0 && start.may_be_bug;
     const int weight = is_repeated_bug ? kStrikesPerRepeatedBug : kStrikesPerFailure;

@@ -132,6 +132,19 @@ TEST(Ledger, KeepsRestartsWithinTheirReserveIfAllErrOneWay) {
   EXPECT_LE(norm * norm, kRestartShare * ledger.limit());
 }
 
+TEST(Ledger, LeavesEachOfManyRestartsATenthOfAnEvenShare) {
+  for (const int restarts : {30, 300, 3000}) {
+    Ledger ledger(lab);
+    ledger.note_energy(1);
+    const double even = std::sqrt(kRestartShare * ledger.limit()) / restarts;
+    for (int restart = 0; restart < restarts; ++restart) {
+      ledger.book_steps(lab.steps / restarts, 0);
+      ASSERT_GT(std::sqrt(ledger.restart_allowance()), even / 10) << restart << " of " << restarts;
+      ledger.book_restart(ledger.restart_allowance());
+    }
+  }
+}
+
 TEST(Ledger, RestartsLosslesslyUnderACeilingThatRoundOffWouldPass) {
   Ledger ledger = after(1, {.tolerance = 1e-3, .steps = 1000, .round_off = 1});
   ledger.set_ceiling(1000 * ledger.rounding());

@@ -270,9 +270,33 @@ TEST(Position, ATeamWithFewerRunsIsFurtherByItsSaves) {
     return all;
   };
   Position best = beside_a_finished_team(140);
-  EXPECT_EQ(best.advance(beside_a_finished_team(280)), Gain::some);
+  EXPECT_EQ(best.advance(beside_a_finished_team(280), {.resumed_step = 140}), Gain::some);
   EXPECT_EQ(best.advance(beside_a_finished_team(260)), Gain::none);
   EXPECT_EQ(best.advance(beside_a_finished_team(280)), Gain::none);
+}
+
+TEST(Position, ASaveIsFurtherIfItBuildsOnTheLast) {
+  Position best;
+  const auto saves = [&best](std::int64_t from, std::int64_t to) {
+    return best.advance(
+        {.runs = 1, .run = 5, .step = to, .saved_step = to, .saving_run = 5, .saving_step = to},
+        {.resumed_step = from});
+  };
+  EXPECT_EQ(saves(0, 1200), Gain::some);
+  EXPECT_EQ(saves(800, 810), Gain::perhaps);
+  EXPECT_EQ(saves(810, 820), Gain::some);
+  // These never last.
+  EXPECT_EQ(saves(810, 830), Gain::perhaps);
+  EXPECT_EQ(saves(0, 840), Gain::none);
+  EXPECT_EQ(saves(0, 850), Gain::none);
+}
+
+TEST(Position, KeptWorkIsFurtherUnlessTheProgramThenFails) {
+  const Position end{.runs = 1, .run = 5, .step = 100, .saved_step = 100, .complete = true};
+  Position best = end;
+  EXPECT_EQ(best.advance(end, {}, true), Gain::none);
+  EXPECT_EQ(best.advance(end, {.has_kept_work = true}, true), Gain::some);
+  EXPECT_EQ(best.advance(end, {.has_kept_work = true}, false), Gain::perhaps);
 }
 
 TEST(Position, RunsWithNewNamesAreFurtherOnlyByNewResults) {

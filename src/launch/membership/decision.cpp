@@ -66,7 +66,8 @@ void count_failure(const Settings& settings, const Knowledge& known, const Repor
   const View& last = known.view;
   next.best = last.best;
   next.proven = last.active;
-  const Gain gain = next.best.advance(known.activity.position);
+  const Gain gain = next.best.advance(known.activity.position, known.activity.carried,
+                                      !is_programs_fault(report.trouble));
   if (gain == Gain::perhaps) next.strikes = last.strikes;
   if (gain == Gain::none) {
     next.strikes = last.strikes;
@@ -75,6 +76,8 @@ void count_failure(const Settings& settings, const Knowledge& known, const Repor
     next.proven = last.proven;
     next.proven_only = last.proven_only;
   }
+  // An idle member gets only a few turns to show its pieces, and those are no failures.
+  if (report.trouble == Trouble::missing_holders && !last.active.contains(report.where)) return;
   if (gain == Gain::perhaps || !is_programs_fault(report.trouble)) {
     ++next.strikes;
   } else if (report.where == kNobody || !named.contains(report.where)) {
@@ -214,11 +217,15 @@ int count_spares(const RollCall& roll_call, const View& view) {
   return roll_call.present.size() - roll_call.present.common(others);
 }
 
+bool has_got_on(const Knowledge& known, const View& next) {
+  return next.best != known.view.best || known.activity.carried.has_kept_work;
+}
+
 /// If ranks get on once they are moved, then their crashes were the machine's. To drain it is not
 /// worth a restart of its own, so that waits for the next. Another crash may still be a bug.
 void drain_the_moved(const Settings& settings, const Knowledge& known, const Report& report,
                      View& next) {
-  if (next.best == known.view.best || may_be_bug(report)) return;
+  if (!has_got_on(known, next) || may_be_bug(report)) return;
   for (const MemberId member : known.view.moved.list()) {
     if (known.activity.recovered.contains(member)) continue;
     next.drained.insert(member);
@@ -233,7 +240,7 @@ void drain_the_moved(const Settings& settings, const Knowledge& known, const Rep
 void drain(const Settings& settings, const Knowledge& known, const Report& report,
            const MemberSet& named, View& next) {
   // Only progress clears a suspect, once another is named.
-  const bool is_cleared = named.size() > 0 && next.best != known.view.best;
+  const bool is_cleared = named.size() > 0 && has_got_on(known, next);
   if (!is_cleared) next.suspects = known.view.suspects;
   next.suspects.merge(named);
   next.drained = known.view.drained;
@@ -304,7 +311,7 @@ bool newcomers_may_be_at_fault(const Settings& settings, const Knowledge& known,
   return report.exit_code == static_cast<int>(Exit::bad_input) && job_goes_on(settings, known) &&
          (best.step > 0 || best.runs > 1) && !known.activity.missed_holders && !view.proven_only &&
          view.active.common(view.proven) < view.active.size() &&
-         best.advance(known.activity.position) == Gain::none &&
+         best.advance(known.activity.position, known.activity.carried) == Gain::none &&
          roll_call.present.common(view.proven) >= machines_needed(settings, known) &&
          !roll_call.tiers.empty() && roll_call.tiers.front().members.common(view.proven) > 0;
 }

@@ -10,8 +10,21 @@ namespace sbx::launch {
 
 enum class Gain {
   none,
-  perhaps,  ///< One whole Run, which may be the next shot, or the last one done again.
+  perhaps,  ///< Work that may be new, or be done again in every start, such as one whole Run.
   some,
+};
+
+/// What ties one start to those around it.
+struct Carried {
+  std::int64_t resumed_step = 0;  ///< The latest from which a Run that has since saved had resumed.
+  bool has_kept_work = false;     ///< See `pulse::kept_work`.
+
+  void merge(const Carried& other) {
+    resumed_step = std::max(resumed_step, other.resumed_step);
+    has_kept_work |= other.has_kept_work;
+  }
+  bool operator==(const Carried&) const = default;
+  static auto fields(auto& self) { return std::tie(self.resumed_step, self.has_kept_work); }
 };
 
 /// How far the ranks have got. A program may make many Runs, such as one for each shot.
@@ -38,23 +51,22 @@ struct Position {
     raise_steps(other);
   }
 
-  /// Takes in what a later start has reached, and says whether that is further.
-  Gain advance(const Position& later) {
-    const bool is_other = later.run != run;
-    const bool is_redone = later.result != 0 && later.result == result;
-    const bool has_result = later.result != 0 && !is_redone;
-    const bool saves_on = later.saving_run == saving_run && later.saving_step > saving_step;
-    const bool has_more_runs = later.runs > runs;
-    if (later.result != 0) result = later.result;
-    if (later.saving_step > 0 && (later.saving_run != saving_run || saves_on)) {
-      std::tie(saving_run, saving_step) = later.saving();
+  /// Takes in what a later start has reached, and says whether that is further. A save is, however
+  /// far the job once was, if it builds on the last one. A job whose saves never last must end.
+  /// So must one that fails by itself after the same work, whatever it says of keeping that.
+  Gain advance(const Position& later, const Carried& carried = {}, bool was_interrupted = false) {
+    Gain least = Gain::none;
+    if (later.saving_step > 0 && later.saving_run == saving_run) {
+      if (carried.resumed_step >= saving_step && later.saving_step > saving_step) {
+        least = Gain::some;
+      } else if (carried.resumed_step > 0 && carried.resumed_step < saving_step) {
+        least = Gain::perhaps;
+      }
     }
-    const Gain gain = advance_last_run(later);
-    if (saves_on) return Gain::some;
-    // New names may be the time's, but another shot has another result.
-    if (is_redone && is_other && !has_more_runs) return Gain::perhaps;
-    if (!has_result || gain != Gain::none) return gain;
-    return is_other && later.runs > 2 ? Gain::some : Gain::perhaps;
+    if (carried.has_kept_work)
+      least = std::max(least, was_interrupted ? Gain::some : Gain::perhaps);
+    if (later.saving_step > 0) std::tie(saving_run, saving_step) = later.saving();
+    return std::max(least, advance_runs(later));
   }
 
   /// Orders the moments of one start.
@@ -72,6 +84,19 @@ struct Position {
   [[nodiscard]] Point saved() const { return {saved_step, saved_verdict_step}; }
   [[nodiscard]] std::pair<std::uint64_t, std::int64_t> saving() const {
     return {saving_run, saving_step};
+  }
+
+  Gain advance_runs(const Position& later) {
+    const bool is_other = later.run != run;
+    const bool is_redone = later.result != 0 && later.result == result;
+    const bool has_result = later.result != 0 && !is_redone;
+    const bool has_more_runs = later.runs > runs;
+    if (later.result != 0) result = later.result;
+    const Gain gain = advance_last_run(later);
+    // New names may be the time's, but another shot has another result.
+    if (is_redone && is_other && !has_more_runs) return Gain::perhaps;
+    if (!has_result || gain != Gain::none) return gain;
+    return is_other && later.runs > 2 ? Gain::some : Gain::perhaps;
   }
 
   /// A restart may skip the Runs that have finished, so only its name tells a later Run from the

@@ -47,6 +47,7 @@ void Membership::observe(const PulseSample& sample) {
   const bool excused = stall_timer_.excuses(now_, sample) && known_.view.proven.contains(self_);
   activity.progress += sample.moved || excused ? 1 : 0;
   activity.position.merge(sample.position);
+  activity.carried.merge(sample.carried);
   at_stake_ = launch::at_stake(at_stake_, sample, activity.position);
   if (sample.moved) own_pace_.progress(now_);
   own_pace_.reached(now_, sample.least_step.value_or(sample.position.step));

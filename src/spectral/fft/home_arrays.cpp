@@ -153,6 +153,10 @@ void HomeArrays::use(const Blocks& blocks, const Phase& fill, const Phase& work,
   drain();
 }
 
+void HomeArrays::skip() {
+  if (state_ == State::shared) take_own_parts();
+}
+
 void HomeArrays::rest() {
   private_.clear();
   if (state_ == State::resting) return;

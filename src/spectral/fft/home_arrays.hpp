@@ -37,6 +37,8 @@ class HomeArrays {
   /// all `drain` once that has ended. Those two may touch only the lines of the rank's own box.
   using Phase = std::function<void()>;
   void use(const Blocks& blocks, const Phase& fill, const Phase& work, const Phase& drain);
+  /// Stands for a use of `array` that this rank skips, since its mates may not.
+  void skip();
   /// Collective too. Frees the memory until it is next used.
   void rest();
 

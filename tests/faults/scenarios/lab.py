@@ -1,8 +1,6 @@
 """A model of the lab's job, which keeps its ratios. README.md has them as a table."""
-import itertools
 import json
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -40,8 +38,8 @@ def has_ended(job: Job) -> bool:
     return any(code is not None for code in job.exit_codes().values())
 
 
-def lose_machines(trial: Trial, losses: Iterator[int]) -> None:
-    """Until the job ends. Each comes back with an empty disk."""
+def lose_machines(trial: Trial, lost: list[int]) -> None:
+    """Until the job ends. The one that has lasted longest goes, and comes back with an empty disk."""
     while True:
         due = time.monotonic() + PERIOD_S
         trial.wait_until(lambda: has_ended(trial.job) or time.monotonic() > due, "the next loss")
@@ -49,8 +47,9 @@ def lose_machines(trial: Trial, losses: Iterator[int]) -> None:
             return
         if busy := sorted({p.machine for p in trial.job.processes()
                            if p.is_rank and p.machine is not None}):
-            trial.expect(next(losses) < MOST_LOSSES, f"no end after {MOST_LOSSES} losses")
-            trial.kill(victim := trial.rng.choice(busy))
+            trial.expect(len(lost) < MOST_LOSSES, f"no end after {MOST_LOSSES} losses")
+            lost.insert(0, victim := max(busy, key=lambda machine: [*lost, machine].index(machine)))
+            trial.kill(victim)
             trial.wipe(victim)
             if isinstance(trial.job, Nodes):
                 trial.start(victim)
@@ -74,14 +73,14 @@ def lab(trial: Trial, kind: type[Job]) -> None:
     trial.probe.drop("trap")
     keys = program(trial)
     storage = {"SBX_FAULTS_SHARED_RATE": str(STATE_BYTES / (SNAPSHOT_ON_STORAGE * PERIOD_S))}
-    losses = itertools.count()
+    lost: list[int] = []
     while True:
         trial.prepare(kind, MACHINES, MACHINES, int(kind is Nodes),
                       [f"--stall-timeout={STALL_TIMEOUT * PERIOD_S}"], storage, **keys)
         if trial.rig:
             trial.rig.set_rate(STATE_BYTES / MACHINES / (SHARE_ON_A_LINK * PERIOD_S))
         trial.start()
-        lose_machines(trial, losses)
+        lose_machines(trial, lost)
         ended = {code for code in trial.job.exit_codes().values() if code is not None}
         trial.expect(ended <= {0, RUN_AGAIN}, f"the job ended with {trial.job.exit_codes()}")
         if 0 in ended:
@@ -89,6 +88,6 @@ def lab(trial: Trial, kind: type[Job]) -> None:
         trial.kill_all()
         trial.wipe(*trial.job.machines)
     trial.finish(0)
-    trial.verdict.counts["machines lost"] = next(losses)
+    trial.verdict.counts["machines lost"] = len(lost)
     trial.expect(len(list(trial.site.out(0).glob("*.parts"))) == 2, "abandoned parts are left")
     join_parts(trial.site.out(0))

@@ -100,6 +100,28 @@ TEST(Seats, AHolderGetsItsTurnWhereEveryRankHasItsOwnMachine) {
   EXPECT_TRUE(cluster.run_until_step(2s));
 }
 
+TEST(Seats, TheTurnsOfIdleHoldersAreNoFailures) {
+  constexpr int kSeats = 12;
+  Cluster cluster(2 * kSeats, kSeats, 1);
+  cluster.settings.ranks = kSeats;
+  cluster.settings.limits.failures = 1;
+  cluster.program = {.holder_wait = 20s, .has_pieces = true};
+  cluster.boot_all();
+  for (MemberId member = 1; member < kSeats; ++member) {
+    cluster.run_for(15s);
+    cluster.crash(member);
+  }
+  cluster.run_for(15s);
+  for (MemberId member = 1; member < kSeats; ++member) cluster.boot(member);
+  cluster.run_for(15s);
+  cluster.program.needs = kSeats;
+  cluster.crash(kSeats);
+  const std::size_t views = cluster.views().size();
+  cluster.run_for(60s);
+  EXPECT_GT(cluster.views().size(), views + kStrikesPerFailure);
+  EXPECT_TRUE(cluster.alive(0));
+}
+
 TEST(Seats, TheHoldersOfTheNewestSaveAreSeatedTogether) {
   Cluster cluster(7, 3, 1);
   cluster.settings.ranks = 4;

@@ -42,6 +42,20 @@ TEST(Voting, ASpareReplacesAMemberThatIsDownAtTheFirstStart) {
   EXPECT_EQ(cluster.last_view().active.size(), 4);
 }
 
+TEST(Voting, AMajorityOutlastsTheWaitWhileMembersKeepBooting) {
+  for (const auto& [members, gap] : {std::pair(26, 2200ms), {60, 1000ms}, {16, 4000ms}}) {
+    Running cluster(members, 2);
+    cluster.settings.patience = 40s;
+    for (MemberId member = 0; member < members; ++member) cluster.crash(member);
+    for (MemberId place = 0; place < members; ++place) {
+      cluster.boot(place * 7 % members);
+      cluster.run_for(gap);
+    }
+    EXPECT_TRUE(cluster.run_until_step(30s)) << members;
+    for (MemberId member = 0; member < members; ++member) EXPECT_TRUE(cluster.alive(member));
+  }
+}
+
 TEST(Voting, OneDiskThatRemembersAJobKeepsWipedOnesFromStartingAfresh) {
   Running cluster(5, 1);
   for (MemberId member = 0; member < 5; ++member) cluster.crash(member);

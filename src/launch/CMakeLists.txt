@@ -13,7 +13,7 @@ sbx_part(launch
   SOURCES applicant.cpp capped_links.cpp net/address.cpp net/network.cpp net/seal.cpp
           os/files.cpp os/process.cpp os/scratch.cpp os/stuck_connections.cpp
           os/mpi_segments.cpp os/touched_pages.cpp
-          ranks/forwarding.cpp ranks/open_mpi_files.cpp ranks/pages.cpp
+          ranks/forwarding.cpp ranks/pmix_port.cpp ranks/open_mpi_files.cpp ranks/pages.cpp
           ranks/crew.cpp ranks/error_relay.cpp ranks/shepherd.cpp ranks/pmix_server.cpp
           ranks/input_replay.cpp ranks/other_hosts.cpp ranks/process_watch.cpp ranks/pulse_reader.cpp
           local_job.cpp node.cpp store_service.cpp stores_before.cpp supervisor.cpp vintage.cpp vote_file.cpp

@@ -88,6 +88,12 @@ class Stepper {
   void step() {
     exchanger_.step([this] { apply_and_compare(); });
   }
+  /// In a local test step from rest.
+  void apply_with_values_on(int rank) {
+    std::vector<double> field(volume(box_.extent), world_rank() == rank ? 1 : 0);
+    exchanger_.expect_zeros(
+        [&] { exchanger_.locally(100, 0, [&] { operator_.apply(field, field); }); });
+  }
   double bytes_of_a_step() {
     exchanger_.take_traffic();
     step();
@@ -127,6 +133,18 @@ TEST(Blocks, ServeSeveralOperatorsAndExactUsesInTurn) {
       gradient.step();
       laplacian.step();
     }
+  }
+}
+
+TEST(Blocks, GoOnAfterOnlySomeOfTheirRanksHaveSkippedAnOperator) {
+  const auto machine = on(kSquares);
+  sbx::Run run(MPI_COMM_WORLD, lossy);
+  Fft<double> fft(run, {kGrid, kSpacing, own_box()});
+  Stepper laplacian(run, fft, own_box(), symbols::laplacian());
+  for (const int rank : {0, 3, 6}) {
+    laplacian.step();
+    laplacian.apply_with_values_on(rank);
+    laplacian.step();
   }
 }
 

@@ -39,13 +39,26 @@ def test_ranks_die_with_their_node_even_if_nobody_reads_its_log(tmp_path: Path) 
         wait_for(lambda: not is_alive(int((tmp_path / "pid").read_text())))
 
 
-def test_an_idle_connection_to_the_shepherd_does_not_stop_its_ranks(tmp_path: Path) -> None:
+@pytest.mark.parametrize("user,greeting", [(os.geteuid(), b""), (65534, b"x")],
+                         ids=["idle", "another_users"])
+def test_connections_to_the_shepherd_do_not_stop_its_ranks(tmp_path: Path, user: int,
+                                                           greeting: bytes) -> None:
+    """If each were waited for, they would outlast the test's patience."""
+    own = os.geteuid()
+    if own not in (0, user):
+        pytest.skip("only root can be another user")
     script = 'echo "$PMIX_SERVER_URI4" > "$1/new"; mv "$1/new" "$1/uri"; ' \
              'until [ -e "$1/go" ]; do sleep 0.05; done; exec "$0" "$1"'
     with running(command(tmp_path, "sh", "-c", script, SOLVER, tmp_path)) as job:
         wait_for((tmp_path / "uri").exists)
         port = int((tmp_path / "uri").read_text().rpartition(":")[2])
-        with socket.create_connection(("127.0.0.1", port)):
+        with contextlib.ExitStack() as stack:
+            os.seteuid(user)
+            links = [stack.enter_context(socket.socket()) for _ in range(100)]
+            os.seteuid(own)
+            for link in links:
+                link.connect(("127.0.0.1", port))
+                link.send(greeting)
             (tmp_path / "go").touch()
             assert job.wait(PATIENCE_S) == 0
 

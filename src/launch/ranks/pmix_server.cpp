@@ -13,6 +13,7 @@
 #include <set>
 #include <thread>
 
+#include "launch/ranks/pmix_port.hpp"
 #include "sbx/error.hpp"
 
 namespace sbx::launch::pmix {
@@ -159,23 +160,6 @@ void register_job(const Assignment& assignment) {
                                       static_cast<pmix_info_t*>(array.array), array.size, nullptr,
                                       nullptr),
           "register the job");
-}
-
-/// The library reads a new connection's greeting on its only thread, with no time limit, so an idle
-/// port scan would stop it. It has no option for this, and its port is this process's only one.
-void guard_port() {
-  constexpr int kSilence_s = 3600;
-  constexpr timeval kGreeting{.tv_sec = 5, .tv_usec = 0};
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {
-    const int descriptor = std::atoi(entry.path().filename().c_str());
-    int listens = 0;
-    socklen_t size = sizeof listens;
-    getsockopt(descriptor, SOL_SOCKET, SO_ACCEPTCONN, &listens, &size);
-    if (listens == 0) continue;
-    setsockopt(descriptor, IPPROTO_TCP, TCP_DEFER_ACCEPT, &kSilence_s, sizeof kSilence_s);
-    setsockopt(descriptor, SOL_SOCKET, SO_RCVTIMEO, &kGreeting, sizeof kGreeting);
-  }
 }
 
 }  // namespace

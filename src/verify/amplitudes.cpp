@@ -147,10 +147,11 @@ bool Amplitudes::only_add(const LocalSteps& steps, double probe_energy) const {
   std::ranges::transform(highs_, lows_, mixed.begin(),
                          [](double high, double low) { return kOfHighs * high + kOfLows * low; });
   // The real steps come first, since a source may keep what it receives when it first fires.
-  if (!cancel(steps, {{1, 0, mixed}, {-kOfHighs, 0, highs_}, {-kOfLows, 0, lows_}}, kFloatShare) ||
-      !each_acts(steps)) {
-    return false;
-  }
+  const std::vector<Term> mix{{1, 0, mixed}, {-kOfHighs, 0, highs_}, {-kOfLows, 0, lows_}};
+  bool is_linear = false;
+  trial_->stage(
+      "mix", [&] { is_linear = cancel(steps, mix, kFloatShare); }, is_linear);
+  if (!is_linear || !each_acts(steps)) return false;
 
   const double loud = steps.loud();
   const auto unforced = digest(steps, loud, none);
@@ -164,31 +165,46 @@ bool Amplitudes::only_add(const LocalSteps& steps, double probe_energy) const {
   return adds(highs_) && adds(lows_);
 }
 
+std::uint64_t Amplitudes::own_digest(const LocalSteps& steps, double probe,
+                                     std::span<const double> amplitudes) const {
+  steps.load_probe(probe);
+  return steps.take(probe, [&] { trial_->advance(amplitudes); }).digest;
+}
+
 std::uint64_t Amplitudes::digest(const LocalSteps& steps, double probe,
                                  std::span<const double> amplitudes) const {
-  steps.load_probe(probe);
-  const auto echo = steps.take(probe, [&] { trial_->advance(amplitudes); });
-  return trial_->subject().comm->all_reduce(echo.digest, MPI_BXOR);
+  return trial_->subject().comm->all_reduce(own_digest(steps, probe, amplitudes), MPI_BXOR);
 }
 
 // One that does nothing at its extreme, as the time would, may do anything in between.
 bool Amplitudes::each_acts(const LocalSteps& steps) const {
   const std::vector<double> none(highs_.size());
-  const auto unforced = digest(steps, steps.faint(), none);
   // Such a one is most likely at either end of a long list, which a short run cannot test whole.
   const std::size_t at_each_end =
       std::max<std::size_t>(projections_.size() / 400, none.size() > 8 ? 2 : 4);
   // A run may end in the far tail of a late wavelet, which rounds to nothing.
   const double largest = std::max(std::ranges::max(highs_), -std::ranges::min(lows_));
   const double tail = 1e-20 * std::min(largest, 1.0);
+  std::vector<std::size_t> chosen;
   for (std::size_t i = 0; i < none.size(); ++i) {
-    if (highs_[i] - lows_[i] <= tail || (i >= at_each_end && i + at_each_end < none.size()))
-      continue;
-    auto alone = none;
-    alone[i] = highs_[i] > -lows_[i] ? highs_[i] : lows_[i];
-    if (digest(steps, steps.faint(), alone) == unforced) return false;
+    if (highs_[i] - lows_[i] > tail && (i < at_each_end || i + at_each_end >= none.size()))
+      chosen.push_back(i);
   }
-  return true;
+  // A digest also depends on the ranks' seats, so each start compares only its own.
+  std::optional<std::uint64_t> unforced;
+  const auto find_idle = [&](std::size_t first, std::size_t end) {
+    if (!unforced) unforced = own_digest(steps, steps.faint(), none);
+    std::vector<std::uint64_t> changes;
+    for (const std::size_t i : std::span(chosen).subspan(first, end - first)) {
+      auto alone = none;
+      alone[i] = highs_[i] > -lows_[i] ? highs_[i] : lows_[i];
+      changes.push_back(own_digest(steps, steps.faint(), alone) ^ *unforced);
+    }
+    trial_->subject().comm->start_all_reduce(std::span(changes), MPI_BOR).wait();
+    std::erase_if(changes, [](std::uint64_t change) { return change != 0; });
+    return changes;
+  };
+  return trial_->stage_each("each acts", chosen.size(), find_idle).empty();
 }
 
 // The energy of round-off sends as much as a step. So each value is held to the limit, apart from
@@ -303,8 +319,11 @@ StepProjections Amplitudes::mark(const LocalSteps& steps, std::span<const std::u
       if (std::abs(amplitude) > tail * units[i]) onsets[i] = std::min(onsets[i], n);
     });
   };
-  if (!empty()) trial_->list_sources(note, only_);
-  trial_->subject().comm->broadcast(onsets, 0);
+  const auto list = [&] {
+    if (!empty()) trial_->list_sources(note, only_);
+    trial_->subject().comm->broadcast(onsets, 0);
+  };
+  trial_->stage("list", list, sources, onsets);
   auto tests = weights_of_sources(own.size());
   for (std::size_t i = 0; i < tests.size(); ++i) tests[i] *= std::max(units[i], kLeastUnit);
   auto answers = project_onsets(steps, onsets, tests);
@@ -331,7 +350,7 @@ std::vector<LoneSource> Amplitudes::project_lone_sources(const LocalSteps& steps
   };
   std::vector<Projection> answers;
   for (const double sum : known) answers.push_back({sum});
-  if (answers.size() != chosen.size()) answers = steps.project_from_rest(chosen.size(), fire);
+  if (answers.size() != chosen.size()) answers = steps.project_in_stages(chosen.size(), fire);
   std::vector<LoneSource> lone;
   for (std::size_t i = 0; i < chosen.size(); ++i) lone.push_back({onsets[chosen[i]], answers[i]});
   return lone;

@@ -78,6 +78,9 @@ class Amplitudes {
     std::vector<double> amplitudes;
   };
 
+  /// Of a local step: this rank's, and that of all ranks.
+  [[nodiscard]] std::uint64_t own_digest(const LocalSteps& steps, double probe,
+                                         std::span<const double> amplitudes) const;
   [[nodiscard]] std::uint64_t digest(const LocalSteps& steps, double probe,
                                      std::span<const double> amplitudes) const;
   [[nodiscard]] std::vector<LoneSource> project_lone_sources(const LocalSteps& steps,

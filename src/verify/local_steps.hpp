@@ -77,7 +77,10 @@ class LocalSteps {
   std::vector<Projection> project_from_rest(std::size_t count,
                                             const std::function<void(std::size_t)>& step,
                                             std::vector<StepParts>* parts = nullptr) const;
-  /// Whether that has met a source which stores before version 9 had missed.
+  /// The same in stages, which a restart before the first save does not take again.
+  [[nodiscard]] std::vector<Projection> project_in_stages(
+      std::size_t count, const std::function<void(std::size_t)>& step) const;
+  /// Whether those have met a source which stores before version 9 had missed.
   [[nodiscard]] bool has_heard_more() const { return has_heard_more_; }
   /// A store from before then needs that asked of each onset in a step of its own.
   void keep_onsets_apart() { keeps_onsets_apart_ = true; }

@@ -60,14 +60,19 @@ class OnsetProjector {
       batches.pop_back();
       if (batch.size() <= kFewOnsets || steps_->keeps_onsets_apart()) {
         alone.insert(alone.end(), batch.begin(), batch.end());
-      } else if (!project_together(batch)) {
-        batches.resize(batches.size() + kParts);
-        for (std::size_t i = 0; i < batch.size(); ++i)
-          batches[batches.size() - 1 - i % kParts].push_back(batch[i]);
+        continue;
       }
+      std::vector<Projection> together;
+      steps_->trial().stage(
+          "onsets", [&] { together = project_together(batch); }, together);
+      for (std::size_t i = 0; i < together.size(); ++i) by_step_[batch[i]->step] = together[i];
+      if (!together.empty()) continue;
+      batches.resize(batches.size() + kParts);
+      for (std::size_t i = 0; i < batch.size(); ++i)
+        batches[batches.size() - 1 - i % kParts].push_back(batch[i]);
     }
     const auto projections =
-        steps_->project_from_rest(alone.size(), [&](std::size_t i) { fire({alone[i]}); });
+        steps_->project_in_stages(alone.size(), [&](std::size_t i) { fire({alone[i]}); });
     for (std::size_t i = 0; i < alone.size(); ++i) by_step_[alone[i]->step] = projections[i];
     return std::move(by_step_);
   }
@@ -99,8 +104,8 @@ class OnsetProjector {
 
   // Two onsets differ in some bit of their places, so a node that both reach is in both halves of
   // that bit, however faint one is. Any other node spells out its onset's place, and has the value
-  // which that onset gives it alone.
-  bool project_together(const Batch& batch) {
+  // which that onset gives it alone. Returns nothing if some overlap.
+  [[nodiscard]] std::vector<Projection> project_together(const Batch& batch) const {
     const comm::Communicator& comm = *steps_->trial().subject().comm;
     std::vector<Value> named;
     for (std::uint32_t bit = 1; bit < batch.size(); bit *= 2) {
@@ -112,15 +117,14 @@ class OnsetProjector {
         values[i].onset |= named[i].onset;
         is_apart = values[i].onset < batch.size();
       }
-      if (!comm.all(is_apart)) return false;
+      if (!comm.all(is_apart)) return {};
       named = std::move(values);
     }
     std::vector<Projection> projections(batch.size());
     for (const Value& one : named)
       steps_->add_value(projections[one.onset], one.array, one.node, one.value);
     sum_over_ranks(comm, projections);
-    for (std::size_t i = 0; i < batch.size(); ++i) by_step_[batch[i]->step] = projections[i];
-    return true;
+    return projections;
   }
 
   const LocalSteps* steps_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "pulse/pulse.hpp"
+
 namespace sbx::run {
 
 void PassedStages::open(std::uint64_t solver) {
@@ -11,6 +13,7 @@ void PassedStages::open(std::uint64_t solver) {
   last_key_ = key_ = key;
   if (const auto bytes = certificates_->read(Scope::job, key))
     stages_ = Serial::from_bytes<std::vector<Stage>>(*bytes, "stages of the checks");
+  goes_on_ = !stages_.empty();
 }
 
 void PassedStages::close() {
@@ -30,10 +33,26 @@ const std::vector<std::byte>* PassedStages::find(std::uint64_t id) const {
   return found != stages_.end() ? &found->results : nullptr;
 }
 
+// A start that skips the stage does not count the turns of its parts, so no other stage may.
+void PassedStages::work_within(std::uint64_t id, const std::function<void()>& work) {
+  const auto outer = std::exchange(outer_, id);
+  auto turns = std::exchange(turns_, {});
+  try {
+    work();
+  } catch (...) {
+    close();
+    throw;
+  }
+  outer_ = outer;
+  turns_ = std::move(turns);
+}
+
 void PassedStages::keep(std::uint64_t id, std::vector<std::byte> results) {
   if (!key_) return;
   stages_.push_back({id, std::move(results)});
   certificates_->write(Scope::job, *key_, Serial::to_bytes(stages_));
+  // A job whose starts never find their stages again must run out of tries.
+  if (goes_on_) pulse::kept_work();
 }
 
 }  // namespace sbx::run

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -34,17 +35,18 @@ class PassedStages {
   void discard();
 
   /// Calls `work`, unless an earlier start has. Later stages may depend only on the `results`,
-  /// which are the same on all ranks, and not on what it leaves in the arrays.
+  /// which are the same on all ranks, and not on what it leaves in the arrays. `work` may have
+  /// stages of its own.
   template <class Work, class... Results>
   void take(const std::string& name, const Work& work, Results&... results) {
     if (!is_open()) return work();
-    const auto id = Certificates::key_of(context_, name, turns_[name]++);
+    const auto id = Certificates::key_of(context_, outer_, name, turns_[name]++);
     if (const auto* kept = find(id)) {
       base::ByteReader in(*kept, "stage of the checks");
       (Serial::read(in, results = Results{}), ...);
       return;
     }
-    work();
+    work_within(id, work);
     std::vector<std::byte> bytes;
     [[maybe_unused]] base::ByteWriter out(bytes);
     (Serial::write(out, results), ...);
@@ -61,6 +63,7 @@ class PassedStages {
   };
 
   [[nodiscard]] const std::vector<std::byte>* find(std::uint64_t id) const;
+  void work_within(std::uint64_t id, const std::function<void()>& work);
   void keep(std::uint64_t id, std::vector<std::byte> results);
 
   Certificates* certificates_;
@@ -68,8 +71,10 @@ class PassedStages {
   std::optional<std::uint64_t> key_;
   std::optional<std::uint64_t> last_key_;
   std::uint64_t context_ = 0;
-  std::map<std::string, std::int64_t> turns_;
+  std::uint64_t outer_ = 0;                    ///< The stage that is under way.
+  std::map<std::string, std::int64_t> turns_;  ///< Within that.
   std::vector<Stage> stages_;
+  bool goes_on_ = false;  ///< From the stages of an earlier start.
 };
 
 }  // namespace sbx::run

@@ -1,6 +1,7 @@
 // The solver at work on test states, while its real state waits in a copy.
 #pragma once
 
+#include <algorithm>
 #include <cfenv>
 #include <cstddef>
 #include <cstdint>
@@ -28,6 +29,9 @@ namespace sbx::run {
 inline constexpr double kRoughShare = 0.01;
 /// For noise of which only the energy is wanted. Each exchange raises that by the square of this.
 inline constexpr double kCoarseShare = 0.04;
+
+/// A start that is cut short in a long list of test steps loses no more than so many.
+inline constexpr std::size_t kStepsInAStage = 16;
 
 class FirstCalls;
 class PresentInputs;
@@ -101,6 +105,22 @@ class Trial {
     };
     subject_.stages->take(name, watched, results...);
     return is_taken;
+  }
+
+  /// For a list of `count` test steps. Each few are a stage, whose results `work(first, end)`
+  /// gives.
+  template <class Work>
+  auto stage_each(const std::string& name, std::size_t count, const Work& work) {
+    decltype(work(count, count)) all;
+    for (std::size_t first = 0; first < count; first += kStepsInAStage) {
+      decltype(all) some;
+      const auto end = subject_.stages->is_open() ? std::min(first + kStepsInAStage, count) : count;
+      stage(
+          name, [&] { some = work(first, end); }, some);
+      all.insert(all.end(), some.begin(), some.end());
+      if (end == count) break;
+    }
+    return all;
   }
 
   [[nodiscard]] const StateCopy& real_state() const { return real_; }

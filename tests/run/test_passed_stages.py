@@ -54,6 +54,40 @@ except ConnectionError:
 if comm.rank == 0:
     print(json.dumps(result))
 """
+# It ends with its checks. They fire 200 sources alone on a probe, and then 64 and 32 from rest.
+MANY_SOURCES = """
+import json, os, sys, numpy as np, sbx
+from mpi4py import MPI
+comm, life, edit = MPI.COMM_WORLD, int(os.environ["LIFE"]), os.environ["EDIT"]
+machine = f"m{int(os.environ['SBX_JOB_START']) + comm.rank}"
+os.environ.update(SBX_MACHINE=machine, SBX_STORE=f"{sys.argv[1]}/{machine}")
+grid, box = (18, 18, 8), ((6 * comm.rank, 0, 0), (6, 18, 8))
+a, b, calls = np.zeros(box[1]), np.zeros(box[1]), 0
+onsets, gains = np.minimum(np.arange(240), 31), np.ones(240)
+gains[-3] = edit != "idle"
+
+def advance(amplitudes):
+    global calls
+    calls += 1
+    if calls == life:
+        raise ConnectionError
+    a[...], b[...] = 0.8 * a + 0.6 * b, 0.8 * b - 0.6 * a
+    b.reshape(-1)[:80] += (gains * amplitudes)[comm.rank::3]
+
+def end(step):
+    raise EOFError
+
+try:
+    with sbx.Run(comm, steps=40000, compress="always", progress=False,
+                 checkpoint_folder=sys.argv[1] + "/out") as run:
+        run.protect_field("a", a, grid, box)
+        run.protect_field("b", b, grid, box)
+        run.solve(sources=lambda n: 1.0 * (onsets == n), advance=advance, before_steps=end,
+                  energy=lambda: float(np.sum(a * a + b * b)))
+except (ConnectionError, EOFError) as error:
+    if comm.rank == 0:
+        print(json.dumps([calls, 0, ""] if isinstance(error, EOFError) else None))
+"""
 
 
 class End(NamedTuple):
@@ -62,11 +96,12 @@ class End(NamedTuple):
     why_exact: str
 
 
-def start(folder: Path, number: int, life: int = 0, edit: str = "", job: str = "job") -> End | None:
+def start(folder: Path, number: int, life: int = 0, edit: str = "", job: str = "job",
+          program: str = PROGRAM) -> End | None:
     """It fails in test step `life`. Rank 0's machine is then lost, and the others move up."""
     shutil.rmtree(folder / f"m{number - 1}", ignore_errors=True)
     env = {"SBX_JOB": job, "SBX_JOB_START": str(number), "LIFE": str(life), "EDIT": edit}
-    result = json.loads(mpirun([PYTHON, "-c", PROGRAM, folder], (1, 1, 1), env=env).stdout)
+    result = json.loads(mpirun([PYTHON, "-c", program, folder], (1, 1, 1), env=env).stdout)
     return End(*result) if result else None
 
 
@@ -100,3 +135,17 @@ def test_another_job_has_only_the_certificates(tmp_path: Path, whole: int) -> No
         steps[job] = end.test_steps
     print(whole, steps)
     assert steps["job"] < whole / 5 and steps["another"] > whole / 2
+
+
+def test_the_checks_of_many_sources_end_though_no_start_lasts_for_a_fifth(tmp_path: Path) -> None:
+    end = start(tmp_path / "whole", 1, program=MANY_SOURCES)
+    assert end and end.test_steps > 300
+    life = end.test_steps // 5
+    assert any(start(tmp_path, n, life=life, program=MANY_SOURCES) for n in range(1, 14))
+
+
+@pytest.mark.parametrize("life", [100, 240])
+def test_a_restart_finds_a_source_that_does_nothing(tmp_path: Path, life: int) -> None:
+    """The first start fails before or after that source. The second must then sweep all steps."""
+    assert not start(tmp_path, 1, life=life, edit="idle", program=MANY_SOURCES)
+    assert not start(tmp_path, 2, life=1000, edit="idle", program=MANY_SOURCES)

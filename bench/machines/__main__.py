@@ -15,7 +15,7 @@ import numpy as np
 
 from bench import scaling
 from bench.accuracy import Array
-from bench.machines import phases
+from bench.machines import phases, snapshots
 from bench.roofline.records import WAITS
 from bench.table import as_markdown
 
@@ -94,6 +94,8 @@ def main() -> int:
     print(stage_table(machines.steps, given.rate), *phases.tables(machines, given.faults),
           sep="\n\n")
     errors, limits = scaling.check(outs[0], given.reference), scaling.limits(outs[0])
+    for step, error in snapshots.errors(folder, outs[0], given.reference).items():
+        errors[f"state {step}"], limits[f"state {step}"] = error, limits["energy"]
     print("errors over their limits:",
           ", ".join(f"{name} {errors[name] / limit:.3f}" for name, limit in limits.items()))
     return 0 if all(errors[name] <= limit for name, limit in limits.items()) else 1

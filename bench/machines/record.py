@@ -6,9 +6,13 @@
 It needs only Python's own library. A resume with the same FOLDER adds to the record.
 """
 import argparse
+import ast
 import csv
 import json
+import math
 import os
+import random
+import struct
 import subprocess
 import sys
 import tarfile
@@ -21,9 +25,11 @@ from bench.machines.counters import Counters
 SAMPLE_S = 0.5
 MOST_STEPS = 1000
 OWN_STAGES = ["sh", "-c", 'SBX_STAGES=$SBX_STAGES/$SBX_JOB-$SBX_INCARNATION exec "$@"', "sh"]
-PACKED = ("log", "exit", "counters.json", "steps.json", "milestones.jsonl")
+PACKED = ("log", "exit", "counters.json", "steps.json", "milestones.jsonl", "parts.json")
 FOR_THE_CHECKER = ("history/*", "store/events.jsonl")
-RESULTS = ("out/summary.json", "out/energy.csv", "out/traces.npy", "store/events.jsonl")
+RESULTS = ("out/summary.json", "out/energy.csv", "out/traces.npy", "out/state_*.json",
+           "store/events.jsonl")
+SAMPLES_OF_A_PART = 16
 LONG_EVENTS = ("progress", "traces_audited", "machines_timed")
 
 
@@ -73,6 +79,18 @@ def short_events(folder: Path) -> str:
                    + "\n" for event in map(json.loads, lines) if event["event"] not in LONG_EVENTS)
 
 
+def sample_part(file: Path) -> dict[str, object]:
+    with open(file, "rb") as npy:
+        (length,) = struct.unpack("<8xH", npy.read(10))
+        header = ast.literal_eval(npy.read(length).decode())
+        value = struct.Struct({"<f4": "<f", "<f8": "<d"}[header["descr"]])
+        places = random.Random(file.name).choices(range(math.prod(header["shape"])),
+                                                  k=SAMPLES_OF_A_PART)
+        values = [value.unpack(os.pread(npy.fileno(), value.size, 10 + length + value.size * at))[0]
+                  for at in places]
+    return {"shape": header["shape"], "places": places, "values": values}
+
+
 def pack(folder: Path, patterns: tuple[str, ...], archive: Path) -> None:
     with tarfile.open(archive, "w:xz") as tar:
         for file in (file for pattern in patterns for file in sorted(folder.glob(pattern))):
@@ -110,6 +128,9 @@ def main() -> int:
     counted.write_text(json.dumps(changes))
     (folder / "steps.json").write_text(json.dumps(last_steps(folder)))
     (folder / "milestones.jsonl").write_text(short_events(folder))
+    (folder / "parts.json").write_text(json.dumps(
+        {f"{file.parent.name}/{file.name}": sample_part(file)
+         for file in folder.glob("out/state_*.parts/*.npy")}))
     if (folder / RESULTS[0]).exists():
         pack(folder, RESULTS, given.record.with_name(f"results-{given.record.name}"))
     pack(folder, PACKED + (FOR_THE_CHECKER if (folder / "history").exists() else ()), given.record)

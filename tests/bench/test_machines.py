@@ -30,15 +30,21 @@ def cells(table: str) -> list[list[str]]:
 def test_a_record_gives_the_run_s_history_and_judges_its_answer(tmp_path: Path) -> None:
     (tmp_path / "box.toml").write_text(box([1, 1, 1]))
     (tmp_path / "gathered/a").mkdir(parents=True)
-    for name, dt_s in ("right", 0.001388), ("wrong", 0.00138):
+    for name, dt_s in ("reference", 0.001388), ("right", 0.001388), ("wrong", 0.00138):
         folder = tmp_path / name
         module("bench.machines.record", folder, tmp_path / f"gathered/a/{name}.tar.xz",
                BUILD / "bin/sbx", "run", "--machines=2", "--ranks=2", "--store", folder / "store",
                "--", BUILD / "bin/sbx-wave", tmp_path / "box.toml", "--out", folder / "out",
-               "--set=steps=100", "--set=compress=off", f"--set=dt_s={dt_s}").check_returncode()
+               "--set=steps=100", "--set=compress=off", f"--set=dt_s={dt_s}",
+               "--set=snapshot_every_steps=100",
+               f"--set=snapshot_file_limit_gb={1 if name == 'reference' else 1e-3}",
+               ).check_returncode()
+        if name == "reference":
+            continue
         read = module("bench.machines", tmp_path / "gathered", f"{name}.tar.xz",
-                      tmp_path / f"{name}-unpacked", "--reference", tmp_path / "right/out")
+                      tmp_path / f"{name}-unpacked", "--reference", tmp_path / "reference/out")
         assert "finished 100 steps" in read.stdout and "errors over their limits" in read.stdout
+        assert ("state 100 0.000" in read.stdout) == (name == "right")
         assert "Late plain steps" in read.stdout
         assert read.returncode == (name == "wrong")
 

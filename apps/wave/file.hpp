@@ -17,6 +17,8 @@ class File {
   static File open(const std::filesystem::path& path);
   /// An output, emptied. Its errors are `Exit::halted`.
   static File create(const std::filesystem::path& path);
+  /// An output with what it has so far. It is made if there is none.
+  static File go_on(const std::filesystem::path& path);
   /// An output file or folder, to be synced.
   static File reopen(const std::filesystem::path& path);
 
@@ -29,7 +31,10 @@ class File {
   [[nodiscard]] std::uint64_t stamp() const;
   [[nodiscard]] std::uint64_t inode() const;
   /// Of its content.
-  [[nodiscard]] std::uint64_t digest() const;
+  [[nodiscard]] std::uint64_t digest() const { return digest(0, size(), 0); }
+  /// Of its first `end` bytes, given the digest of a whole number of windows up to `first`.
+  [[nodiscard]] std::uint64_t digest(std::int64_t first, std::int64_t end, std::uint64_t sum) const;
+  static constexpr std::int64_t kWindowBytes = 1 << 20;
   void read(std::int64_t offset, std::span<std::byte> bytes) const;
   /// The first `count` bytes, or all of a shorter file.
   [[nodiscard]] std::string head(std::int64_t count) const;

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "output/draft.hpp"
 #include "output/receipts.hpp"
 #include "team.hpp"
 
@@ -50,6 +51,13 @@ class OutputFolder {
   void publish(const std::string& name, const std::string& origin = "") const;
   void write(const std::string& name, std::string_view content,
              const std::string& origin = "") const;
+  /// Where a large file is written, over as many starts as it takes. The drafts of `name` from
+  /// other origins are deleted, and with `is_new` all are.
+  [[nodiscard]] std::filesystem::path draft_of(const std::string& name, const std::string& origin,
+                                               bool is_new) const;
+  void publish(Draft& draft, const std::string& name, const std::string& origin) const;
+  /// Deletes the files of the drafts that are `stale`. A start that was fenced can delete none.
+  void drop_drafts(const std::function<bool(const std::string&)>& stale) const;
   [[nodiscard]] const Receipts& receipts() const { return receipts_; }
 
   /// Moves the files whose names are `stale` into the subfolder `kSuperseded`, and counts them.

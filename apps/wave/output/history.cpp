@@ -41,6 +41,7 @@ sbx::Bytes History::checkpointed() {
                     {"as_series", settings_.snapshot_bound.has_value()},
                     {"stretches", stretches_},
                     {"near_field_steps", near_field_steps},
+                    {"unwritten_snapshots", unwritten_snapshots},
                     {"snapshot_steps", snapshot_steps}});
   };
   const auto load = [this](std::span<const std::byte> bytes) {
@@ -52,6 +53,7 @@ sbx::Bytes History::checkpointed() {
     saved.at("wall_s").get_to(earlier_wall_s_);
     saved.at("step_s").get_to(step_s_);
     saved.at("snapshot_steps").get_to(snapshot_steps);
+    unwritten_snapshots = saved.value("unwritten_snapshots", decltype(unwritten_snapshots)());
     near_field_steps = saved.value("near_field_steps", std::int64_t{0});
     const auto every = settings_.snapshot_every_steps;
     had_other_snapshots =
@@ -97,6 +99,7 @@ void History::clear() {
   step_s_.clear();
   series_.clear();
   snapshot_steps.clear();
+  unwritten_snapshots.clear();
   first_step_ = 0;
 }
 

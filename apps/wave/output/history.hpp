@@ -38,6 +38,8 @@ class History {
   void summarise(nlohmann::json& summary) const;
 
   std::vector<std::int64_t> snapshot_steps;
+  /// Those of them that have outlasted their turn, and wait for the next. Every rank has these.
+  std::vector<std::int64_t> unwritten_snapshots;
   std::int64_t near_field_steps = 0;  ///< Those whose near field the store has.
   bool had_other_snapshots = false;  ///< The start that saved it had another interval, or a series.
 

@@ -1,7 +1,9 @@
 #include "output/part_folders.hpp"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -15,6 +17,7 @@ namespace fs = std::filesystem;
 using Names = std::set<std::string>;
 
 constexpr std::string_view kSuffix = ".parts";
+constexpr const char* kBoxes = "boxes";
 
 std::string prefix_of(std::int64_t step) { return fmt::format("state_{}.", step); }
 
@@ -42,6 +45,36 @@ Names listed_in(const fs::path& folder, const std::string& prefix) {
   return names;
 }
 
+std::string checksum_of(std::string_view text) {
+  return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
+}
+
+/// A line of JSON, and then its checksum.
+std::string to_text(const Tiling& tiling) {
+  nlohmann::json all{{"folder", tiling.folder}};
+  for (const Box& box : tiling.boxes) all["boxes"].push_back({box.origin, box.extent});
+  const std::string line = all.dump();
+  return line + '\n' + checksum_of(line);
+}
+
+Tiling tiling_in(const std::string& text) {
+  const auto all = nlohmann::json::parse(text.substr(0, text.find('\n')));
+  Tiling tiling{all.at("folder"), {}};
+  for (const auto& box : all.at("boxes")) tiling.boxes.push_back({box.at(0), box.at(1)});
+  return tiling;
+}
+
+/// Nothing if the file is missing or damaged.
+std::string read_tiling(const fs::path& path) try {
+  const auto file = File::open(path);
+  std::string text = file.head(file.size());
+  const std::string line = text.substr(0, text.find('\n'));
+  return text == line + '\n' + checksum_of(line) ? text : "";
+} catch (const sbx::Error& error) {
+  if (error.exit() != sbx::Exit::bad_input) throw;
+  return "";
+}
+
 }  // namespace
 
 PartFolders::PartFolders(const Team& team, fs::path out, const std::string& start,
@@ -55,53 +88,126 @@ PartFolders::PartFolders(const Team& team, fs::path out, const std::string& star
   for (const auto& entry : fs::directory_iterator(out_, absent)) {
     if (entry.path().extension() == kSuffix) known_.insert(entry.path().filename());
   }
+  for (const auto& entry : fs::directory_iterator(out_ / Draft::kFolder, absent))
+    known_.insert(entry.path().filename());
 }
 
-fs::path PartFolders::new_name(std::int64_t step) {
-  return *known_.insert(fmt::format("{}{}-{}{}", prefix_of(step), start_, ++names_given_, kSuffix))
-              .first;
+fs::path PartFolders::progress_of(const std::string& folder) const {
+  return out_ / Draft::kFolder / folder;
 }
 
-void PartFolders::tidy(std::int64_t step) const { tidy(prefix_of(step), true); }
-
-// A list of another step may be on the disk of an earlier root.
-void PartFolders::tidy_superseded() const { tidy("state_", false); }
-
-void PartFolders::tidy(const std::string& prefix, bool may_delete) const {
-  const fs::path aside = out_ / OutputFolder::kSuperseded;
-  nlohmann::json lists;
+std::string PartFolders::find_tiling(const std::string& prefix) const {
+  std::string text;
   team_.agree(
       [&] {
-        if (team_.is_root())
-          lists = {may_delete ? listed_in(out_, prefix) : Names(), listed_in(aside, prefix)};
+        for (auto name = known_.lower_bound(prefix);
+             team_.is_first_on_machine() && text.empty() && name != known_.end() &&
+             name->starts_with(prefix);
+             ++name) {
+          text = read_tiling(progress_of(*name) / kBoxes);
+        }
       },
       meanwhile_);
-  lists = nlohmann::json::parse(team_.broadcast(lists.dump()));
-  const auto current = lists.at(0).get<Names>();
-  const auto superseded = lists.at(1).get<Names>();
-  if (!may_delete && superseded.empty()) return;
-  const auto tidy_here = [&] {
-    std::error_code done_by_another;
-    for (const std::string& name : entries_of(out_, prefix, kSuffix)) {
-      if (superseded.contains(name)) {
-        fs::create_directory(aside, done_by_another);
-        fs::rename(out_ / name, aside / name, done_by_another);
-      } else if (may_delete && known_.contains(name) && !current.contains(name)) {
-        fs::remove_all(out_ / name, done_by_another);
-      }
-    }
-    // A list that takes another's name in superseded/ replaces it, as a whole snapshot does.
-    for (const std::string& name : entries_of(aside, prefix, kSuffix)) {
-      const auto same_step = superseded.lower_bound(name.substr(0, name.find('.') + 1));
-      if (!superseded.contains(name) && same_step != superseded.end() &&
-          same_step->starts_with(name.substr(0, name.find('.') + 1))) {
-        fs::remove_all(aside / name, done_by_another);
-      }
-    }
+  const auto first = static_cast<int>(-team_.max(text.empty() ? -team_.size() : -team_.rank()));
+  return first < team_.size() ? team_.broadcast(std::move(text), first) : "";
+}
+
+Tiling PartFolders::open(std::int64_t step, const std::string& origin, bool is_new,
+                         std::vector<Box> boxes) {
+  const std::string prefix =
+      prefix_of(step) + team_.broadcast(Draft::key_of(origin.empty() ? start_ : origin));
+  const std::string found = is_new ? "" : find_tiling(prefix);
+  const Tiling tiling =
+      found.empty() ? Tiling{fmt::format("{}-{}-{}{}", prefix, start_, ++names_given_, kSuffix),
+                             std::move(boxes)}
+                    : tiling_in(found);
+  known_.insert(tiling.folder);
+  // Before the writing, or the parts of steps that were taken again would fill the disk.
+  tidy(prefix_of(step), tiling.folder);
+  // Every machine has the boxes, since any may be the next first one.
+  const auto note_boxes = [&] {
+    const fs::path progress = progress_of(tiling.folder);
+    fs::create_directories(progress);
+    fs::create_directories(out_ / tiling.folder);
+    if (!read_tiling(progress / kBoxes).empty()) return;
+    const std::string text = to_text(tiling);
+    const auto file = File::create(progress / kBoxes);
+    file.write(0, std::as_bytes(std::span(text)));
+    file.sync();
   };
-  // The root goes first, so that on a shared disk the others find nothing to do.
-  for (const bool is_turn : {team_.is_root(), team_.is_first_on_machine()})
-    team_.agree([&] { is_turn ? tidy_here() : void(); }, meanwhile_);
+  on_each_disk(note_boxes);
+  return tiling;
+}
+
+// The root goes first, so that on a shared disk the others find nothing to do.
+void PartFolders::on_each_disk(const std::function<void()>& work) const {
+  for (const bool is_turn : {team_.is_root(), team_.is_first_on_machine() && !team_.is_root()})
+    team_.agree([&] { is_turn ? work() : void(); }, meanwhile_);
+}
+
+void PartFolders::tidy(std::int64_t step) const { tidy(prefix_of(step), ""); }
+
+void PartFolders::tidy_all() const {
+  std::error_code has_more;
+  if (team_.is_root()) fs::remove(out_ / Draft::kFolder, has_more);
+  const bool has_any =
+      !known_.empty() || (team_.is_root() && fs::exists(out_ / OutputFolder::kSuperseded));
+  if (team_.max(has_any ? 1 : 0) > 0) tidy("", "");
+}
+
+void PartFolders::tidy(const std::string& prefix, const std::string& in_use) const {
+  const std::string lists = prefix.empty() ? "state_" : prefix;
+  Listed listed;
+  std::string here;
+  team_.agree(
+      [&] {
+        if (team_.is_root()) {
+          listed = {listed_in(out_, lists), listed_in(out_ / OutputFolder::kSuperseded, lists), {}};
+        } else if (team_.is_first_on_machine() && !known_.empty() &&
+                   !OutputFolder::is_in_use_by(out_, start_)) {
+          here = nlohmann::json(listed_in(out_, lists)).dump();
+        }
+      },
+      meanwhile_);
+  for (const auto& bytes : team_.gather(std::as_bytes(std::span(here)))) {
+    const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    if (!text.empty()) listed.by_earlier_roots.merge(nlohmann::json::parse(text).get<Names>());
+  }
+  const auto all = nlohmann::json::parse(team_.broadcast(
+      nlohmann::json::array({listed.current, listed.superseded, listed.by_earlier_roots}).dump()));
+  listed = {all.at(0), all.at(1), all.at(2)};
+  listed.current.insert(in_use);
+  on_each_disk([&] { tidy_here(prefix, listed); });
+}
+
+void PartFolders::tidy_here(const std::string& prefix, const Listed& listed) const {
+  const fs::path aside = out_ / OutputFolder::kSuperseded;
+  const Names& superseded = listed.superseded;
+  if (known_.empty() && superseded.empty()) return;
+  std::error_code done_by_another;
+  Names names = entries_of(out_, prefix, kSuffix);
+  names.merge(entries_of(out_ / Draft::kFolder, prefix, ""));
+  for (const std::string& name : names) {
+    if (listed.current.contains(name)) continue;
+    if (superseded.contains(name)) {
+      fs::create_directory(aside, done_by_another);
+      fs::rename(out_ / name, aside / name, done_by_another);
+    } else if (!known_.contains(name) || listed.by_earlier_roots.contains(name)) {
+      continue;
+    } else if (!prefix.empty() || fs::exists(progress_of(name))) {
+      // The list of another step's folder from 0.7 may be on the disk of an absent root.
+      fs::remove_all(out_ / name, done_by_another);
+    }
+    fs::remove_all(progress_of(name), done_by_another);
+  }
+  if (prefix.empty()) fs::remove(out_ / Draft::kFolder, done_by_another);
+  // A list that takes another's name in superseded/ replaces it, as a whole snapshot does.
+  for (const std::string& name : entries_of(aside, prefix, kSuffix)) {
+    const std::string step = name.substr(0, name.find('.') + 1);
+    const auto same_step = superseded.lower_bound(step);
+    if (!superseded.contains(name) && same_step != superseded.end() && same_step->starts_with(step))
+      fs::remove_all(aside / name, done_by_another);
+  }
 }
 
 }  // namespace wave

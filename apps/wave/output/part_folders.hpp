@@ -1,5 +1,6 @@
 // The folders that hold the parts of large snapshots. One lies beside the list that names it, in
-// --out or in superseded/, and is deleted once no list does.
+// --out or in superseded/, and is deleted once no list does and nobody writes it. A folder of the
+// same name in .progress/ has its boxes, its drafts, and a receipt for each finished part.
 #pragma once
 
 #include <cstdint>
@@ -7,10 +8,19 @@
 #include <functional>
 #include <set>
 #include <string>
+#include <vector>
 
+#include "problem.hpp"
 #include "team.hpp"
 
 namespace wave {
+
+/// How a snapshot is cut. It keeps the boxes of the start that began it, so that its finished parts
+/// serve a restart on any others.
+struct Tiling {
+  std::string folder;
+  std::vector<Box> boxes;
+};
 
 class PartFolders {
  public:
@@ -18,15 +28,28 @@ class PartFolders {
   PartFolders(const Team& team, std::filesystem::path out, const std::string& start,
               std::function<void()> meanwhile);
 
-  /// A name in --out that no other start and no other pass has used.
-  [[nodiscard]] std::filesystem::path new_name(std::int64_t step);
-  /// Brings the folders of this step into line with the root's lists. Collective.
+  /// The tiling that any machine has of this step from the root's `origin`. If there is none, or
+  /// with `is_new`, one into `boxes`. It deletes the step's abandoned folders. Collective.
+  [[nodiscard]] Tiling open(std::int64_t step, const std::string& origin, bool is_new,
+                            std::vector<Box> boxes);
+  [[nodiscard]] std::filesystem::path progress_of(const std::string& folder) const;
+
+  /// Brings the folders of this step into line with the lists. Collective.
   void tidy(std::int64_t step) const;
-  /// Moves the folders whose lists are in superseded/. Collective.
-  void tidy_superseded() const;
+  /// The same for all steps, when no snapshot is being written. Collective.
+  void tidy_all() const;
 
  private:
-  void tidy(const std::string& prefix, bool may_delete) const;
+  using Names = std::set<std::string>;
+  /// Of folders, by who names them.
+  struct Listed {
+    Names current, superseded, by_earlier_roots;
+  };
+
+  [[nodiscard]] std::string find_tiling(const std::string& prefix) const;
+  void on_each_disk(const std::function<void()>& work) const;
+  void tidy(const std::string& prefix, const std::string& in_use) const;
+  void tidy_here(const std::string& prefix, const Listed& listed) const;
 
   const Team& team_;
   std::filesystem::path out_;
@@ -34,7 +57,7 @@ class PartFolders {
   std::function<void()> meanwhile_;
   int names_given_ = 0;
   /// This start's and those that it found, so that it cannot remove a successor's.
-  std::set<std::string> known_;
+  Names known_;
 };
 
 }  // namespace wave

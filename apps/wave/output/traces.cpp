@@ -10,6 +10,7 @@
 #include "file.hpp"
 #include "model/npy.hpp"
 #include "output/cbor.hpp"
+#include "output/root_files.hpp"
 #include "output/segy_traces.hpp"
 
 namespace wave {
@@ -30,71 +31,84 @@ void for_each_stretch(std::int64_t total, std::int64_t most, Visit visit) {
   }
 }
 
-/// A [steps, receivers] array, which arrives by rows.
-template <class T>
-class NpyTraces {
- public:
-  static constexpr bool kByRows = true;
-
-  NpyTraces(const std::filesystem::path& path, const Problem& problem, std::int64_t steps)
-      : file_(File::create(path)) {
-    write(sbx::base::npy_header(sizeof(T), std::array{steps, std::ssize(problem.receivers)}));
+/// Fetches the traces to the root, and adds its near field. Every call is collective.
+struct Fetcher {
+  void prepare() const {
+    constexpr double kBetweenStops_s = 2;
+    while (team.max(near_field == nullptr || near_field->prepare_for(kBetweenStops_s) ? 0 : 1) > 0)
+      run.heed_stop();
   }
 
-  void append(const sbx::TraceTable& batch) {
-    write(std::vector<T>(batch.samples.begin(), batch.samples.end()));
-  }
-  void finish() const {}
-
- private:
-  template <class Values>
-  void write(const Values& values) {
-    const auto bytes = std::as_bytes(std::span(values));
-    file_.write(size_, bytes);
-    size_ += std::ssize(bytes);
+  [[nodiscard]] sbx::TraceTable fetch(const sbx::TraceWindow& window) const {
+    auto batch = run.traces(window);
+    if (near_field != nullptr) near_field->add_to(batch, window);
+    return batch;
   }
 
-  File file_;
-  std::int64_t size_ = 0;
+  const Team& team;
+  sbx::Run& run;
+  NearField* near_field;
 };
 
-/// Only the root has a `folder`, and so a writer.
-template <class Writer>
-void write_file(const Team& team, sbx::Run& run, const OutputFolder* folder,
-                const Settings& settings, const std::string& name, const std::string& origin,
-                NearField* near_field) {
-  if (has_receipt(team, folder, name, origin)) return;
-  constexpr double kBetweenStops_s = 2;
-  while (team.max(near_field == nullptr || near_field->prepare_for(kBetweenStops_s) ? 0 : 1) > 0)
-    run.heed_stop();
-  std::optional<Writer> writer;
-  if (folder != nullptr) writer.emplace(folder->staged(name), settings.problem, settings.steps);
+/// A [steps, receivers] array, whose lines are rows.
+template <class T>
+RootFile array_of(const Fetcher& fetcher, const Settings& settings) {
   const auto receivers = std::ssize(settings.problem.receivers);
-  const auto [lines, length] =
-      Writer::kByRows ? std::pair(settings.steps, receivers) : std::pair(receivers, settings.steps);
-  for_each_stretch(receivers > 0 ? lines : 0, batch_of(length), [&](auto first, auto count) {
-    if (first > 0) run.heed_stop();
-    const auto window = Writer::kByRows ? sbx::TraceWindow{.first_step = first, .steps = count}
-                                        : sbx::TraceWindow{first, count};
-    auto batch = run.traces(window);
-    if (!writer) return;
-    if (near_field != nullptr) near_field->add_to(batch, window);
-    writer->append(batch);
-    run.still_working();
-  });
-  if (!writer) return;
-  writer->finish();
-  folder->publish(name, origin);
+  const auto append = [&fetcher, receivers](auto first, auto count, Draft* draft) {
+    count = std::min(count, batch_of(receivers));
+    const auto batch = fetcher.fetch({.first_step = first, .steps = count});
+    const std::vector<T> values(batch.samples.begin(), batch.samples.end());
+    if (draft != nullptr) draft->append(std::as_bytes(std::span(values)));
+    return count;
+  };
+  return {.head = [shape = std::array{settings.steps, receivers}](
+                      const Draft&) { return sbx::base::npy_header(sizeof(T), shape); },
+          .lines = receivers > 0 ? settings.steps : 0,
+          .line_bytes = receivers * static_cast<std::int64_t>(sizeof(T)),
+          .append = append};
+}
+
+/// A SEG-Y file, whose lines are traces. Only the root has an `encoder`. The memo is its peak.
+RootFile gather_from(const Fetcher& fetcher, const Settings& settings, SegyEncoder* encoder) {
+  const auto append = [&fetcher, encoder, most = batch_of(settings.steps)](auto first, auto count,
+                                                                           Draft* draft) {
+    count = std::min(count, most);
+    const auto batch = fetcher.fetch({first, count});
+    if (draft != nullptr) {
+      draft->append(encoder->traces(batch, first));
+      draft->memo() = std::max(draft->memo(), encoder->peak);
+    }
+    return count;
+  };
+  const auto head = [encoder](Draft& draft) {
+    encoder->peak = draft.memo();
+    return encoder->file_headers();
+  };
+  return {.head = head,
+          .lines = std::ssize(settings.problem.receivers),
+          .line_bytes = encoder != nullptr ? encoder->trace_bytes() : 0,
+          .append = append};
 }
 
 }  // namespace
 
 template <class T>
 void write_traces(const Team& team, sbx::Run& run, const OutputFolder* folder,
-                  const Settings& settings, const std::string& origin, NearField* near_field) {
-  write_file<NpyTraces<T>>(team, run, folder, settings, "traces.npy", origin, near_field);
+                  const Settings& settings, const std::string& origin, NearField* near_field,
+                  const Stopwatch& since_start) {
+  const Fetcher fetcher{team, run, near_field};
+  RootFiles files(team, folder, since_start);
+  const auto write = [&](const std::string& name, const std::string& from, const RootFile& file) {
+    if (has_receipt(team, folder, name, from)) return false;
+    fetcher.prepare();
+    return files.write(name, from, file, until_a_stop(run));
+  };
+  write("traces.npy", origin, array_of<T>(fetcher, settings));
+  std::optional<SegyEncoder> encoder;
+  if (team.is_root()) encoder.emplace(gather_of(settings.problem), settings.steps);
+  const auto gather = gather_from(fetcher, settings, encoder ? &*encoder : nullptr);
   // A release up to 0.6 wrote other headers from the same steps.
-  write_file<SegyTraces>(team, run, folder, settings, "traces.sgy", origin + "-timed", near_field);
+  if (write("traces.sgy", origin + "-timed", gather) && encoder) encoder->print_remarks();
 }
 
 void renew_gather(const std::filesystem::path& folder, const Settings& settings) try {
@@ -139,9 +153,9 @@ sbx::Bytes traces_of_version_1(sbx::Run& run) {
 }
 
 template void write_traces<float>(const Team&, sbx::Run&, const OutputFolder*, const Settings&,
-                                  const std::string&, NearField*);
+                                  const std::string&, NearField*, const Stopwatch&);
 template void write_traces<double>(const Team&, sbx::Run&, const OutputFolder*, const Settings&,
-                                   const std::string&, NearField*);
+                                   const std::string&, NearField*, const Stopwatch&);
 template sbx::Bytes traces_of_version_1<float>(sbx::Run&);
 template sbx::Bytes traces_of_version_1<double>(sbx::Run&);
 

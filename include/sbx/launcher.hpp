@@ -13,4 +13,8 @@ namespace sbx {
 /// name, as in "is short of memory".
 SBX_EXPORT void note_unfit(std::string_view why);
 
+/// Says that this start has added for good to long work of an earlier one, such as a large file.
+/// Like a new save, that keeps a job whose machines fail from giving up.
+SBX_EXPORT void note_kept_work();
+
 }  // namespace sbx

@@ -254,6 +254,7 @@ def test_a_snapshot_too_large_for_one_file_is_written_in_parts(tmp_path: Path) -
     run = write_run(tmp_path, small_shot(snapshot_file_limit_gb=1e-5, **SAVING))
     solve(run, tmp_path / "out", [2, 2], steps=100, layout="pencils")
     (tmp_path / "out/state_50.json").unlink()
+    shutil.rmtree(tmp_path / "out/.progress")
     out = solve(run, tmp_path / "out", [2, 1])
     truth = solve(run, tmp_path / "truth", [1, 1], snapshot_file_limit_gb=1)
     assert len(list(out.glob("state_*.parts"))) == 3 and not list(out.glob("state_*.npy"))

@@ -4,10 +4,12 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <random>
 #include <system_error>
 #include <utility>
 
 #include "output/receipts.hpp"
+#include "sbx/launcher.hpp"
 #include "sbx/version.hpp"
 
 namespace wave {
@@ -16,6 +18,14 @@ namespace {
 namespace fs = std::filesystem;
 
 fs::path note_of(fs::path path) { return path += Draft::kNoteSuffix; }
+
+std::uint64_t this_process() {
+  static const auto number = [] {
+    std::random_device random;
+    return std::uniform_int_distribution<std::uint64_t>()(random);
+  }();
+  return number;
+}
 
 template <class Note>
 std::uint64_t checksum_of(const Note& note) {
@@ -44,13 +54,15 @@ Draft::Note Draft::take_up(const fs::path& path) {
   fs::create_directories(path.parent_path());
   fs::remove(note_of(path));
   fs::remove(path);
-  return {};
+  return {.beginner = this_process()};
 }
 
 void Draft::put_head(std::string_view head) {
   if (note_.size > 0 && file_.head(std::ssize(head)) == head) return;
   file_.write(0, std::as_bytes(std::span(head)));
-  note_ = {.size = std::max(note_.size, std::ssize(head)), .memo = note_.memo};
+  note_.size = std::max(note_.size, std::ssize(head));
+  note_.digested = 0;
+  note_.digest = 0;
 }
 
 void Draft::append(std::span<const std::byte> bytes) {
@@ -66,6 +78,8 @@ void Draft::commit() {
   file_.sync();
   note_.checksum = checksum_of(note_);
   File::go_on(note_of(path_)).write(0, std::as_bytes(std::span(&note_, 1)));
+  // A job whose starts never find their drafts again must run out of tries.
+  if (note_.beginner != this_process()) sbx::note_kept_work();
 }
 
 void Draft::require_at(const fs::path& path) const {

@@ -50,6 +50,7 @@ class Draft {
     std::int64_t digested = 0;  ///< Whole windows of `File::digest`.
     std::uint64_t digest = 0;
     double memo = 0;
+    std::uint64_t beginner = 0;  ///< A random number of the process that began the file.
     std::uint64_t checksum = 0;
   };
 

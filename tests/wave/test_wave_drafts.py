@@ -94,26 +94,30 @@ def test_traces_go_on_with_other_ranks_and_another_first_machine(tmp_path: Path,
             "positions": "exact", "snapshot_every_steps": 0, "dt_s": 0.0012345}
     site, whole = Site(tmp_path / "cut", True, **keys), Site(tmp_path / "whole", True, **keys)
     whole.run("ab")
+    site.run("abc")
+    (site.out() / name).unlink()
     site.run("abc", f"{name}.*", last_sync=2)
     second = site.run("bbac", f"{name}.*", last_sync=2, layout="pencils")
     third = site.run("cb", f"{name}.*")
     assert 10_000 < second[0][1] < third[0][1]
     assert exact_outputs(site.out()) == exact_outputs(whole.out())
-    assert site.run("ab", "traces.*") == [] and not (site.out() / ".progress").exists()
+    assert site.run("bc", "traces.*") == [] and not (site.out() / ".progress").exists()
 
 
 @pytest.mark.parametrize("limit_gb", [1, IN_PARTS], ids=["whole", "in_parts"])
 def test_a_slow_snapshot_is_finished_between_later_steps_of_later_starts(
-        tmp_path: Path, truth: Site, limit_gb: float) -> None:
-    site = Site(tmp_path, snapshot_file_limit_gb=limit_gb)
-    site.run("abc", "state_30.*npy*", last_sync=2, is_slow=True)
-    # It must be there by the time of the next one.
-    site.run("bc", "state_60.*npy*", last_sync=1)
-    assert site.state(30).tobytes() == truth.state(30).tobytes()
-    assert site.run("bc", "state_30.*npy*") == []
-    assert summary(site.out())["first_step"] == 30
-    assert_true_states(site, truth)
-    assert len(list(site.out().glob("*.parts"))) == (4 if limit_gb == IN_PARTS else 0)
+        tmp_path: Path, limit_gb: float) -> None:
+    keys = {"grid": [40, 36, 30], "steps": 1250, "snapshot_every_steps": 620}
+    whole = Site(tmp_path / "whole", True, **keys)
+    whole.run("ab")
+    site = Site(tmp_path / "cut", True, snapshot_file_limit_gb=limit_gb, **keys)
+    site.run("abc", "state_620.*npy*", last_sync=2, is_slow=True)
+    site.run("bc", "state_1240.*npy*", last_sync=1)
+    assert site.state(620).tobytes() == whole.state(620).tobytes()
+    assert site.run("bc", "state_620.*npy*") == []
+    assert summary(site.out())["first_step"] >= 620 and site.drafts() == []
+    assert site.state(1240).tobytes() == whole.state(1240).tobytes()
+    assert len(list(site.out().glob("*.parts"))) == (3 if limit_gb == IN_PARTS else 0)
 
 
 @pytest.mark.parametrize("machines", ["cb", "bbaac"])
@@ -121,10 +125,11 @@ def test_a_slow_snapshot_is_finished_between_later_steps_of_later_starts(
 def test_parts_go_on_where_they_lie(tmp_path: Path, truth: Site, is_shared: bool,
                                     machines: str) -> None:
     site = Site(tmp_path, is_shared, snapshot_file_limit_gb=IN_PARTS)
-    site.run("abcc", "state_110.*npy", last_sync=2, layout="pencils")
+    site.run("abcc", snapshot_file_limit_gb=1)
+    site.run("abcc", "state_30.*npy", last_sync=2, layout="pencils")
     begun = {path.with_suffix("").name for path in site.drafts() if path.suffix == ".note"
              and path.stat().st_size > 0 and (is_shared or path.parts[-5] in machines)}
-    writes = site.run(machines, "state_110.*npy")
+    writes = site.run(machines, "state_30.*npy")
     assert begun and begun <= {Path(path).name for path, _, _ in writes}
     assert not begun & {Path(path).name for path, offset, _ in writes if offset < 10_000}
     if not is_shared and "a" not in machines:
@@ -149,7 +154,7 @@ def test_a_draft_of_steps_that_are_taken_again_is_deleted(tmp_path: Path, truth:
     site = Site(tmp_path, snapshot_file_limit_gb=limit_gb)
     lossy = {"compress": "always", "tolerance": 0.1}
     site.run("ab", "state_70.*npy*", 2, False, snapshot_every_steps=70, **lossy)
-    site.run("ab", "state_110.*npy*", 2, False, **lossy)
+    site.run("ab", "state_110.*npy*", 2, False, snapshot_every_steps=110, **lossy)
     assert site.drafts()
     site.run("ab")
     assert_true_states(site, truth)
@@ -159,6 +164,8 @@ def test_a_draft_of_steps_that_are_taken_again_is_deleted(tmp_path: Path, truth:
 @pytest.mark.parametrize("harmed", ["", ".note"], ids=["draft", "note"])
 def test_a_draft_that_has_lost_bytes_begins_anew(tmp_path: Path, truth: Site, harmed: str) -> None:
     site = Site(tmp_path)
+    site.run("ab")
+    (site.out() / "state_110.npy").unlink()
     site.run("ab", "state_110.*", last_sync=2)
     with open(f"{min(site.drafts())}{harmed}", "r+b") as file:
         file.write(b"\x01") if harmed else file.truncate(9000)

@@ -68,7 +68,8 @@ class Draft {
 /// three times what the quickest took.
 class Pace {
  public:
-  explicit Pace(const Stopwatch& since_start) : since_start_(since_start) {}
+  Pace(const Stopwatch& since_start, std::int64_t first_bytes)
+      : since_start_(since_start), bytes_(first_bytes) {}
 
   [[nodiscard]] std::int64_t batch_bytes() const { return bytes_; }
   [[nodiscard]] double batch_s() const;
@@ -76,7 +77,7 @@ class Pace {
 
  private:
   const Stopwatch& since_start_;
-  std::int64_t bytes_ = 16 << 10;
+  std::int64_t bytes_;
   double least_s_ = HUGE_VAL;
 };
 

@@ -19,6 +19,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kReceiptSuffix = ".receipt";
+/// Thousands of ranks may share one disk.
+constexpr std::int64_t kFirstBatchBytes = 16 << 10;
 
 std::string file_of(std::int64_t part) { return fmt::format("{}.npy", part); }
 
@@ -153,7 +155,7 @@ PartsWriter::PartsWriter(const Team& team, const Setup& setup, const Index3& gri
       meanwhile_(meanwhile),
       folders_(team, setup.options.checkpoint.folder, setup.folder ? setup.folder->start() : "",
                meanwhile),
-      pace_(since_start) {}
+      pace_(since_start, kFirstBatchBytes) {}
 
 // A part goes to a machine that has it, or else has begun it. Among equals its usual rank wins.
 std::vector<std::int64_t> PartsWriter::claim_parts(const Tiling& tiling) const {

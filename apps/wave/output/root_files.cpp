@@ -14,7 +14,7 @@ bool RootFiles::write(const std::string& name, const std::string& origin, const 
   std::int64_t line = 0;
   if (folder_ != nullptr) {
     const std::string head = file.head(draft.emplace(folder_->draft_of(name, origin, file.is_new)));
-    draft->put_head(head);
+    if (draft->size() == 0) draft->put_head(head);
     line = (draft->size() - std::ssize(head)) / line_bytes;
   }
   for (Stopwatch watch;;) {

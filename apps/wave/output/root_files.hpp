@@ -27,7 +27,7 @@ class RootFiles {
  public:
   /// Only the root has a `folder`.
   RootFiles(const Team& team, const OutputFolder* folder, const Stopwatch& since_start)
-      : team_(team), folder_(folder), pace_(since_start) {}
+      : team_(team), folder_(folder), pace_(since_start, kFirstBatchBytes) {}
 
   /// Goes on with the draft of `name` from `origin`, and returns whether it is published.
   /// Collective.
@@ -35,6 +35,8 @@ class RootFiles {
              const GoesOn& goes_on);
 
  private:
+  static constexpr std::int64_t kFirstBatchBytes = 64 << 10;
+
   const Team& team_;
   const OutputFolder* folder_;
   Pace pace_;

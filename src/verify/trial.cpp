@@ -32,6 +32,10 @@ double as_real_step(double test_s, const exchange::Exchanger& exchanger, exchang
          size * link_s(now.bytes_raw - before.bytes_raw);
 }
 
+double count_if_float(double share) {
+  return share != 0 && share == static_cast<float>(share) ? 1 : 0;
+}
+
 }  // namespace
 
 Trial::Trial(const Subject& subject)
@@ -125,11 +129,11 @@ void Trial::step(std::int64_t steps_done) {
   take([&] { subject_.solver->step(steps_done); });
 }
 
-bool Trial::is_save_due(std::int64_t steps_left) const {
+bool Trial::is_save_due(std::int64_t steps_left, bool may_be_short) const {
   subject_.checkpointer->set_resumable_tests(true);
   subject_.progress->note_most_steps_left(steps_left);
   subject_.watch_machines(steps_taken_, steps_left);
-  return subject_.checkpointer->tests_due();
+  return subject_.checkpointer->tests_due(may_be_short);
 }
 
 void Trial::advance(std::span<const double> amplitudes) {
@@ -179,7 +183,10 @@ double Trial::energy(double amplitude) {
   const double share = call_solver(subject_.solver->energy);
   state().scale(amplitude);
   last_share_ = share;
-  return subject_.comm->all_reduce(share, MPI_SUM);
+  std::array sums{share, count_if_float(share)};
+  subject_.comm->start_all_reduce(std::span<double>(sums), MPI_SUM).wait();
+  has_float_share_ = sums[1] > 0;
+  return sums[0];
 }
 
 void Trial::rough_step(std::int64_t steps_done, double share) {
@@ -211,8 +218,10 @@ void Trial::by_short_route(bool is_wanted, const std::function<void()>& work) co
 Energy Trial::report() {
   const Energy share = call_solver(subject_.solver->report);
   last_share_ = share.energy;
-  std::array sums{share.energy, share.net_input.value_or(0), share.net_input ? 0.0 : 1.0};
+  std::array sums{share.energy, share.net_input.value_or(0), share.net_input ? 0.0 : 1.0,
+                  count_if_float(share.energy)};
   subject_.comm->start_all_reduce(std::span<double>(sums), MPI_SUM).wait();
+  has_float_share_ = sums[3] > 0;
   return {sums[0], sums[2] == 0 ? std::optional(sums[1]) : std::nullopt};
 }
 

@@ -134,7 +134,8 @@ class Trial {
   void step(std::int64_t steps_done);
   /// Call it after each step of a test that a save would keep, and that may take `steps_left` more.
   /// Returns whether to pause for that save.
-  [[nodiscard]] bool is_save_due(std::int64_t steps_left) const;
+  /// One that `may_be_short` does not pause merely because the last real step is in no save.
+  [[nodiscard]] bool is_save_due(std::int64_t steps_left, bool may_be_short = false) const;
   /// From now on, that step of an `advance` fires no source.
   void silence(std::optional<std::int64_t> steps_done) { silent_step_ = steps_done; }
   /// For a solver that was given in this form. `sources` is not collective.
@@ -164,6 +165,8 @@ class Trial {
   double energy(double amplitude = 1);
   /// This rank's part in the last energy or report. Not collective.
   [[nodiscard]] double last_share() const { return last_share_; }
+  /// Whether any rank's part has only the digits of a float. Not collective.
+  [[nodiscard]] bool has_float_share() const { return has_float_share_; }
   /// The total of `Solver::report` after the last step.
   Energy report();
 
@@ -212,6 +215,7 @@ class Trial {
   std::int64_t steps_between_looks_ = 1;  ///< At the bytes; 0 if no rank has any.
   std::int64_t unagreed_looks_ = 0;
   const ClientData* own_change_ = nullptr;  ///< That those have found.
+  bool has_float_share_ = false;
   bool closed_ = false;
   bool bytes_are_lost_ = false;
   bool may_be_rough_ = true;

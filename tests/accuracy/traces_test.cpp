@@ -183,7 +183,9 @@ TEST(StoredAudit, KeepsTheFirstStepsOfTheNoiseAndReadsAnAuditWithoutThem) {
   StoredAudit audit{.step = 7};
   auto first_version = audit.write();
   first_version[0] = std::byte{1};
-  first_version.resize(first_version.size() - 2);
+  constexpr std::size_t kOfSecondVersion = 2;
+  constexpr std::size_t kOfThirdVersion = 18;
+  first_version.resize(first_version.size() - kOfSecondVersion - kOfThirdVersion);
   EXPECT_EQ(StoredAudit::read(first_version).step, 7);
 
   audit.hearing.youth = {{{32, {{2, 1}}}}, {{0.5F, -1}}};

@@ -15,7 +15,10 @@ namespace sbx::run {
 class Auditor {
  public:
   Auditor(const comm::Communicator& comm, State& state, checkpoint::Checkpointer& checkpointer)
-      : comm_(&comm), state_(&state), checkpointer_(&checkpointer) {}
+      : comm_(&comm),
+        state_(&state),
+        checkpointer_(&checkpointer),
+        held_(comm, state, checkpointer) {}
 
   /// Protect it before the restore, and call `after_restore` afterwards, which is collective.
   Bytes item();
@@ -38,13 +41,14 @@ class Auditor {
   /// Takes the stored hearing to its end.
   double hear(Checks& checks, const NoisyPass& pass, const Schedule& schedule,
               const std::function<void()>& save);
-  /// Of this rank's boxes and receivers.
-  [[nodiscard]] std::uint64_t layout(const Traces& traces) const;
+  /// Gives the arrays their test state and each rank its receivers' ears, or else begins anew.
+  void take_up_hearing(Trial& trial, const NoisyPass& pass, const Schedule& schedule);
 
   const comm::Communicator* comm_;
   State* state_;
   checkpoint::Checkpointer* checkpointer_;
   StoredAudit stored_;
+  std::vector<StoredAudit> loaded_;  ///< During the restore: one for each saving rank.
   HeldState held_;
 };
 

@@ -10,7 +10,7 @@ namespace {
 
 using Serial = base::Serial<base::Integers::fixed>;
 
-constexpr std::uint8_t kFormatVersion = 2;
+constexpr std::uint8_t kFormatVersion = 3;
 constexpr std::int64_t kBins = 64;
 
 }  // namespace
@@ -52,6 +52,7 @@ std::vector<std::byte> StoredAudit::write() const {
   out.put(kFormatVersion);
   Serial::write(out, *this);
   Serial::write(out, hearing.youth);
+  Serial::write(out, Hearing::later_fields(hearing));
   return bytes;
 }
 
@@ -62,6 +63,7 @@ StoredAudit StoredAudit::read(std::span<const std::byte> bytes) {
   StoredAudit stored;
   Serial::read(in, stored);
   if (version > 1) Serial::read(in, stored.hearing.youth);
+  if (auto later = Hearing::later_fields(stored.hearing); version > 2) Serial::read(in, later);
   in.expect_end();
   const Schedule& schedule = stored.schedule;
   const Hearing& hearing = stored.hearing;

@@ -33,28 +33,37 @@ Bytes Judge::item() {
     const bool has_news = comm_->rank() == 0 || !whole.test_state.empty();
     return has_news ? whole.write() : std::vector<std::byte>();
   };
-  return {"sbx.verdict", save, [this](std::span<const std::byte> bytes) {
-            stored_ = StoredVerdict::read(bytes);
-            restored_ = true;
-          }};
+  const auto load = [this](std::span<const std::byte> bytes) {
+    stored_ = StoredVerdict::read(bytes);
+    restored_ = true;
+    auto test_state = std::exchange(stored_.test_state, {});
+    const auto layout = std::exchange(stored_.layout, 0);
+    if (layout == 0)
+      held_.inherit(stored_.extra_steps, std::move(test_state));
+    else if (layout == state_->layout())
+      held_.inherit_bare(stored_.extra_steps, std::move(test_state));
+  };
+  return {"sbx.verdict", save, load};
 }
 
-// A test state serves only the boxes that made it. On others its tier begins again.
 bool Judge::after_restore() {
-  const auto layout_then = stored_.layout;
-  auto test_state = std::exchange(stored_.test_state, {});
   auto shared = stored_.write();
   comm_->broadcast(shared, 0);
   stored_ = StoredVerdict::read(shared);
-  std::array any{layout_then != state_->layout() || test_state.empty() ? 1 : 0, restored_ ? 1 : 0};
-  comm_->start_all_reduce(std::span<int>(any), MPI_MAX).wait();
-  if (any[0] == 0) {
-    stored_.layout = layout_then;
-    held_.hold(*checkpointer_, std::move(test_state));
-  } else {
-    stored_.progress = {};
-  }
-  return any[1] > 0;
+  held_.after_restore(stored_.extra_steps);
+  return comm_->any(restored_);
+}
+
+void Judge::take_up_test_state(Trial& trial, double amplitude) {
+  const double then = std::exchange(stored_.amplitude, amplitude);
+  const bool has_other_unit = then != 0 && then != amplitude;
+  if (has_other_unit) stored_.balance = {};
+  const bool has_paused = stored_.progress.age > 0;
+  if (has_paused && !has_other_unit && held_.release()) return;
+  held_.drop();
+  if (has_paused) trial.load_real_state();
+  stored_.progress = {};
+  stored_.balance.in_arrays = 0;
 }
 
 void Judge::note_peak(std::int64_t steps_done, double peak_energy) {
@@ -93,19 +102,22 @@ bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
     const base::Stopwatch watch;
     Outcome outcome = Outcome::paused;
     const auto test = [&](Trial& trial) {
-      if (stored_.progress.age > 0) held_.release(*state_);
+      take_up_test_state(trial, run.findings->amplitude);
+      LegLog& balance = stored_.balance;
       const auto pause = [&] {
         const auto saved = run.steps_of_audit + stored_.extra_steps;
         pulse::judging(step, saved + trial.steps_taken(), saved);
-        // A twin is the longest tier.
+        // Nothing tells how long a balance will take. A twin is the longest tier.
+        if (balance.in_arrays != 0)
+          return trial.is_save_due(stored_.extra_steps + trial.steps_taken(), true);
         return trial.is_save_due(
             std::max<std::int64_t>(run.steps * 5 / 4 - stored_.progress.age, 0));
       };
-      outcome = try_tiers(trial, run, stored_.progress, pause);
-      if (outcome == Outcome::paused) {
-        stored_.layout = state_->layout();
-        held_.hold(*checkpointer_, *state_);
-      }
+      outcome = try_tiers(trial, run, stored_.progress, balance, pause);
+      // A test state makes a save several times as large, and most legs take only a few steps.
+      if (outcome == Outcome::paused)
+        held_.hold(balance.in_arrays == 0 ||
+                   std::cmp_greater_equal(balance.steps_in_arrays(), kStepsInAStage));
       stored_.extra_steps += trial.steps_taken();
     };
     checks.with_trial(test);
@@ -117,6 +129,7 @@ bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
     checkpointer_->set_resumable_tests(false);
     if (outcome == Outcome::holds) stored_.tier = stored_.progress.trying;
     stored_.progress = {};
+    stored_.balance = {};
     return outcome == Outcome::holds;
   }
 }

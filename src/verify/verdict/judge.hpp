@@ -20,7 +20,10 @@ namespace sbx::run {
 class Judge {
  public:
   Judge(const comm::Communicator& comm, State& state, checkpoint::Checkpointer& checkpointer)
-      : comm_(&comm), state_(&state), checkpointer_(&checkpointer) {}
+      : comm_(&comm),
+        state_(&state),
+        checkpointer_(&checkpointer),
+        held_(comm, state, checkpointer) {}
 
   /// Protect it before the restore, and call `after_restore` afterwards.
   Bytes item();
@@ -45,6 +48,9 @@ class Judge {
   void save_no_test_state() { held_.save_no_more(); }
 
  private:
+  /// Puts the test state back into the arrays, or else has its tier begin again.
+  void take_up_test_state(Trial& trial, double amplitude);
+
   const comm::Communicator* comm_;
   State* state_;
   checkpoint::Checkpointer* checkpointer_;

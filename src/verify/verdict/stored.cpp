@@ -21,6 +21,14 @@ bool is_well_formed(const ByPlane<float>& shares) {
 
 }  // namespace
 
+std::int64_t LegLog::steps_in_arrays() const {
+  const auto leg = std::ranges::find(legs, in_arrays, &Leg::name);
+  std::int64_t steps = 0;
+  if (leg == legs.end()) return steps;
+  for (const Leg::Reading& reading : leg->readings) steps += reading.taken;
+  return steps;
+}
+
 std::vector<std::byte> StoredVerdict::write() const {
   std::vector<std::byte> bytes;
   bytes.reserve(2 * test_state.size());  // Growing would copy it once more.
@@ -33,6 +41,8 @@ std::vector<std::byte> StoredVerdict::write() const {
   Serial::write(out, progress.draws);
   Serial::write(out, round_off);
   Serial::write(out, history);
+  out.put(amplitude);
+  Serial::write(out, balance);
   return bytes;
 }
 
@@ -51,6 +61,10 @@ StoredVerdict StoredVerdict::read(std::span<const std::byte> bytes) {
   }
   if (version > 3) Serial::read(in, stored.round_off);
   version > 3 ? Serial::read(in, stored.history) : stored.history.forget();
+  if (version > 3) {
+    stored.amplitude = in.get<double>();
+    Serial::read(in, stored.balance);
+  }
   in.expect_end();
   if (!std::ranges::all_of(stored.round_off.shares, is_well_formed)) in.fail("no such map");
   if (!stored.history.is_well_formed()) in.fail("no such history");

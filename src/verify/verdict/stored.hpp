@@ -62,6 +62,40 @@ struct TierProgress {
   }
 };
 
+/// One test state of the balance, from its loading on. See `Legs`.
+struct Leg {
+  /// For `Reading::steps`: none, and a rough energy.
+  static constexpr std::int64_t kRough = -1;
+
+  /// The state is multiplied by `factor`, and takes `steps`. The rest is as of those `taken`.
+  struct Reading {
+    double factor = 1;
+    std::int64_t steps = 0;
+    std::int64_t taken = 0;
+    double energy = 0;
+    double net_input = 0;
+    bool is_in_float = false;
+    static auto fields(auto& s) {
+      return std::tie(s.factor, s.steps, s.taken, s.energy, s.net_input, s.is_in_float);
+    }
+  };
+
+  std::uint64_t name = 0;
+  std::vector<Reading> readings{};
+  static auto fields(auto& s) { return std::tie(s.name, s.readings); }
+};
+
+struct LegLog {
+  std::vector<Leg> legs{};
+  /// The name of the leg that the test state is of. It is 0 unless the balance is under way.
+  std::uint64_t in_arrays = 0;
+  bool restored_lossily = false;  ///< As in `TwinDraws`.
+
+  /// Those that this leg has taken.
+  [[nodiscard]] std::int64_t steps_in_arrays() const;
+  static auto fields(auto& s) { return std::tie(s.legs, s.in_arrays, s.restored_lossily); }
+};
+
 /// A step in which the highest energy so far reached four times that of the last such step.
 struct Surge {
   std::int64_t step = 0;
@@ -76,13 +110,14 @@ struct StoredVerdict {
   std::int64_t extra_steps = 0;
   double seconds = 0;
   TierProgress progress{};
-  /// This rank's arrays, one after another, while a coda or a twin is under way.
-  std::uint64_t layout = 0;
+  std::uint64_t layout = 0;  ///< Of a test state of bare values, or else 0. See `HeldState`.
   std::vector<std::byte> test_state{};
   std::vector<Surge> surges{};  ///< Of this pass.
-  /// These two are stored last.
+  /// The rest is stored last.
   RoundOffMap round_off{};
   ErrorHistory history{};
+  double amplitude = 0;  ///< The unit of the test state, if it is known.
+  LegLog balance{};
 
   [[nodiscard]] std::vector<std::byte> write() const;
   /// Throws `Exit::halted` if the bytes are malformed.

@@ -12,6 +12,7 @@
 #include "budget/ledger.hpp"
 #include "record/allotment.hpp"
 #include "verify/noise_checks.hpp"
+#include "verify/verdict/legs.hpp"
 
 namespace sbx::run {
 namespace {
@@ -120,7 +121,8 @@ bool is_like_later_runs(const LossyRun& run) {
 
 class Tiers {
  public:
-  Tiers(Trial& trial, const LossyRun& run, TierProgress& progress, std::function<bool()> pause)
+  Tiers(Trial& trial, const LossyRun& run, TierProgress& progress, LegLog& balance,
+        std::function<bool()> pause)
       : trial_(&trial),
         run_(run),
         progress_(&progress),
@@ -132,7 +134,14 @@ class Tiers {
         period_(run.findings->period),
         gap_(period_ *
              std::max<std::int64_t>(std::min<std::int64_t>(run.steps / 64, 32) / period_, 1)),
-        eighth_((run.steps + 8 * gap_ - 1) / (8 * gap_)) {}
+        eighth_((run.steps + 8 * gap_ - 1) / (8 * gap_)),
+        legs_(trial, *run.findings, balance, [this] { step(); }) {
+    if (balance.legs.empty()) balance.restored_lossily = run.restored_lossily;
+    run_.restored_lossily = balance.restored_lossily;
+  }
+  Tiers(const Tiers&) = delete;
+  Tiers& operator=(const Tiers&) = delete;
+  ~Tiers() = default;
 
   Outcome faded();
   Outcome balanced();
@@ -182,22 +191,26 @@ class Tiers {
   void load_errors(double round_off_share, std::int64_t draw = 0);
   /// Of the loud real state, in the real one's scale.
   [[nodiscard]] double real_units() const { return std::pow(amplitude_ / progress_->scale, 2); }
-  /// Energies are those of the state over the amplitude.
-  Energy exact_steps(std::int64_t count);
-  /// That of what the arrays hold. It takes steps if the solver reports.
+  /// Of a `test` that takes its steps by `legs_`.
+  Outcome by_legs(const std::function<bool()>& test);
+  /// That of a leg's first state. It takes steps if the solver reports.
   double first_energy() {
-    return trial_->subject().solver->report ? exact_steps(period_).energy
-                                            : trial_->energy(amplitude_);
+    return legs_.after(trial_->subject().solver->report ? period_ : 0).energy;
   }
+  /// Begins a leg with a draw of errors, to which so much of the real state is added. Legs of one
+  /// draw that take other steps have another `kind`.
+  void begin_draw(std::int64_t draw, double of_real_state = 0, std::int64_t kind = 0);
   /// By how much the last `energy` could change, and be read the same.
-  [[nodiscard]] double unseen_change(double energy) const;
+  [[nodiscard]] double unseen_change(double energy) const {
+    return legs_.is_in_float() ? std::max(FLT_EPSILON * energy, 0.0) : 0;
+  }
   /// Whether `test` holds by either route. It is told the most steps that it may take.
   bool holds_by_a_route(const std::function<bool(std::int64_t)>& test);
-  /// Whether the energy of what the arrays hold changes, but for the reported losses, by at most
+  /// Whether the energy of the present leg changes, but for the reported losses, by at most
   /// `most` in a step.
   bool balances_within(std::int64_t most_steps, double most, bool is_real);
-  /// Whether no energy rises as the square of the age in the draws that `load` gives.
-  bool feeds_no_mode(const std::function<void(std::int64_t)>& load);
+  /// Whether no energy rises as the square of the age in further draws.
+  bool feeds_no_mode();
   /// Whether the real state has no mode of this `energy` that others drive hard enough to have
   /// raised it from the noise. It comes after `errors_balance`.
   bool has_no_driven_mode(std::int64_t most_steps, double energy);
@@ -212,11 +225,12 @@ class Tiers {
   double amplitude_;
   double probe_energy_;
   std::int64_t period_;
-  std::int64_t gap_;            ///< The steps between two readings of a coda or a twin.
-  std::int64_t eighth_;         ///< Of the run's steps, in such readings.
+  std::int64_t gap_;     ///< The steps between two readings of a coda or a twin.
+  std::int64_t eighth_;  ///< Of the run's steps, in such readings.
+  Legs legs_;
   bool is_unbalanced_ = false;  ///< `errors_balance` has said so.
-  /// Loads a draw of the errors that have balanced, with about this energy.
-  std::function<void(std::int64_t)> load_draw_;
+  /// Whether probes stand for the errors in a draw, and about what energy that has.
+  bool draws_probes_ = true;
   double draw_energy_ = 0;
   /// What round-off does to the energy of such a draw in a step, and to the loud real state's.
   double draw_scatter_ = 0;
@@ -289,20 +303,24 @@ Outcome Tiers::faded() {
   return Outcome::fails;
 }
 
-Energy Tiers::exact_steps(std::int64_t count) {
-  const double unit = run_.findings->report_unit * amplitude_ * amplitude_;
-  const bool reports = trial_->subject().solver->report != nullptr;
-  Energy total{.net_input = 0};
-  for (std::int64_t n = 0; n < count; ++n) {
-    step();
-    if (!reports) continue;
-    const Energy report = trial_->report();
-    // With the sources drowned, a gain is no input. It is the growth that is looked for.
-    total = {report.energy / unit,
-             *total.net_input + std::min(report.net_input.value_or(0), 0.0) / unit};
-  }
-  if (!reports) total.energy = trial_->energy(amplitude_);
-  return total;
+// A coda's progress has no place for a balance that is under way. As a rule the log has all of it.
+Outcome Tiers::by_legs(const std::function<bool()>& test) {
+  const auto holds =
+      legs_.follow(test, [this] { return progress_->trying != Tier::coda && pause_(); });
+  if (!holds) return Outcome::paused;
+  return *holds ? Outcome::holds : Outcome::fails;
+}
+
+void Tiers::begin_draw(std::int64_t draw, double of_real_state, std::int64_t kind) {
+  legs_.begin(Certificates::key_of(draws_probes_, draw, of_real_state, kind), [=, this] {
+    if (draws_probes_) {
+      trial_->load_rest();
+      trial_->add_probe(run_.identity->sizes, amplitude_, 1 + static_cast<std::uint64_t>(draw));
+    } else {
+      load_errors(round_off_share(), draw);
+    }
+    if (of_real_state != 0) trial_->real_state().add_to_state(of_real_state);
+  });
 }
 
 // An error moves by the real steps' route as much as by the exact one, since the ledger has booked
@@ -313,12 +331,6 @@ bool Tiers::holds_by_a_route(const std::function<bool(std::int64_t)>& test) {
   if (run_.findings->conserves || run_.findings->has_net_input)
     trial_->exchanger().by_lossy_routes([&] { holds = test(run_.steps * 3 / 8); });
   return holds || test(run_.steps / 4);
-}
-
-double Tiers::unseen_change(double energy) const {
-  const double share = trial_->last_share();
-  const bool is_float = share != 0 && share == static_cast<float>(share);
-  return trial_->subject().comm->all_reduce(is_float ? FLT_EPSILON * energy : 0, MPI_MAX);
 }
 
 // Round-off scatters the residuals, so their sum counts only with its own uncertainty. Much of that
@@ -337,10 +349,10 @@ bool Tiers::balances_within(std::int64_t most_steps, double most, bool is_real) 
     // That adds round-off, which a factor with few digits would bias.
     if (std::ssize(residuals) < kRescaledSamples) {
       const double factor = size > 1 ? std::numbers::pi / 4 : std::numbers::pi / std::numbers::e;
-      trial_->state().scale(factor);
+      legs_.scale(factor);
       size *= factor * factor;
     }
-    const Energy after = exact_steps(length);
+    const Energy after = legs_.after(length);
     residuals.push_back((after.energy - *after.net_input) / size - before);
     before = after.energy / size;
     if (is_real && residuals.size() == 1) continue;
@@ -379,16 +391,16 @@ bool Tiers::balances_within(std::int64_t most_steps, double most, bool is_real) 
 // A mode that is fed by another gains next to nothing at first, and few e-folds in the end, so both
 // balances may pass it. But it bends a draw's energy, which a bias does not. Round-off and wobble
 // do not keep up with the square of the age, so a draw goes on until they hide little enough.
-bool Tiers::feeds_no_mode(const std::function<void(std::int64_t)>& load) {
+bool Tiers::feeds_no_mode() {
   const auto steps = static_cast<double>(run_.steps);
   double odds = 1;
   for (std::int64_t draw = 1; odds > kOddsOfHiding; ++draw) {
-    load(draw);
+    begin_draw(draw);
     const double first = first_energy();
     double bend = unseen_change(first);
     double lost = 0;
     const auto gain_after = [&](std::int64_t more_steps) {
-      const Energy after = exact_steps(more_steps);
+      const Energy after = legs_.after(more_steps);
       lost -= *after.net_input;
       return after.energy + lost - first;
     };
@@ -417,22 +429,19 @@ bool Tiers::errors_balance() {
   const auto steps = static_cast<double>(run_.steps);
   const auto draws_balance = [&](std::int64_t most_steps) {
     return balances_within(most_steps, kProbeDrift * draw_energy_ / steps, false) &&
-           feeds_no_mode(load_draw_);
+           feeds_no_mode();
   };
   draw_energy_ = probe_energy_;
-  load_draw_ = [this](std::int64_t draw) {
-    trial_->load_rest();
-    trial_->add_probe(run_.identity->sizes, amplitude_, 1 + static_cast<std::uint64_t>(draw));
-  };
+  draws_probes_ = true;
   const auto probes_balance = [&](std::int64_t most_steps) {
-    load_draw_(0);
+    begin_draw(0);
     return draws_balance(most_steps);
   };
   if (holds_by_a_route(probes_balance)) return true;
   // A probe breaks constraints that the run's own errors keep, as in a water layer.
-  load_draw_ = [this](std::int64_t draw) { load_errors(round_off_share(), draw); };
-  load_draw_(0);
-  draw_energy_ = trial_->rough_energy(amplitude_);
+  draws_probes_ = false;
+  begin_draw(0);
+  draw_energy_ = legs_.rough_energy();
   is_unbalanced_ = !draws_balance(run_.steps / 4);
   return !is_unbalanced_;
 }
@@ -480,10 +489,9 @@ bool Tiers::has_no_driven_mode(std::int64_t most_steps, double energy) {
     double share = 0;
     while (std::ssize(gains) < kMostSamples && share <= kMostVariance) {
       if ((steps_left -= length) < 0) return false;
-      load_draw_(std::ssize(gains));
-      trial_->real_state().add_to_state(size * progress_->scale);
+      begin_draw(std::ssize(gains), size * progress_->scale, length);
       const double first = first_energy();
-      const Energy last = exact_steps(length);
+      const Energy last = legs_.after(length);
       gains.push_back((last.energy - *last.net_input - first) / least_scatter);
       if (gains.size() == 1) continue;
       // Two energies in float may round the scatter away.
@@ -508,8 +516,10 @@ Outcome Tiers::no_hump() {
   TwinResult& result = precedent_->kick;
   if (!progress.follows_kick()) {
     trial_->exchanger().make_exact();
-    if (held_before(&Precedent::twin) || held_before(&Precedent::kick) || errors_balance())
-      return Outcome::holds;
+    const Outcome outcome = by_legs([this] {
+      return held_before(&Precedent::twin) || held_before(&Precedent::kick) || errors_balance();
+    });
+    if (outcome != Outcome::fails) return outcome;
     result = {round_off_share(kForLaterRuns), run_.restored_lossily};
     load_errors(result.round_off_share);
     progress = {.trying = progress.trying,
@@ -541,14 +551,16 @@ Outcome Tiers::no_hump() {
 // The probe shows that no loss goes unreported, behind which such a gain could hide.
 Outcome Tiers::balanced() {
   const auto steps = static_cast<double>(run_.steps);
-  if (held_before(&Precedent::twin) || !errors_balance()) return Outcome::fails;
   const double gain = limit_ * std::max(1.0, kLeastFolds * run_.room);
   const auto real_state_balances = [&](std::int64_t most_steps) {
-    load_loud_real_state();
+    legs_.begin(Certificates::key_of(progress_->scale), [this] { load_loud_real_state(); });
     return balances_within(most_steps, gain / real_units() / steps, true) &&
            has_no_driven_mode(most_steps, gain / kLeastFolds / real_units());
   };
-  return holds_by_a_route(real_state_balances) ? Outcome::holds : Outcome::fails;
+  return by_legs([&] {
+    return !held_before(&Precedent::twin) && errors_balance() &&
+           holds_by_a_route(real_state_balances);
+  });
 }
 
 // The noise goes on as it was, so the error at the coda's end is no less than at the run's. A
@@ -712,16 +724,18 @@ Outcome Tiers::twins() {
 
 }  // namespace
 
-Outcome try_tiers(Trial& trial, const LossyRun& run, TierProgress& progress,
+Outcome try_tiers(Trial& trial, const LossyRun& run, TierProgress& progress, LegLog& balance,
                   const std::function<bool()>& pause) {
-  Tiers tiers(trial, run, progress, pause);
+  Tiers tiers(trial, run, progress, balance, pause);
   for (const auto& [tier, test] : {std::pair{Tier::faded, &Tiers::faded},
                                    {Tier::balanced, &Tiers::balanced},
                                    {Tier::coda, &Tiers::coda},
                                    {Tier::twin, &Tiers::twins}}) {
     if (tier < progress.trying) continue;
     if (tier > progress.trying) progress = {.trying = tier, .scale = progress.scale};
-    const Outcome outcome = progress.follows_kick() ? Outcome::holds : (tiers.*test)();
+    const bool has_held =
+        progress.follows_kick() || (tier == Tier::faded && balance.in_arrays != 0);
+    const Outcome outcome = has_held ? Outcome::holds : (tiers.*test)();
     if (outcome == Outcome::holds && (tier == Tier::faded || tier == Tier::coda))
       return tiers.no_hump();
     if (outcome != Outcome::fails) return outcome;

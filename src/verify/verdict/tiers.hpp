@@ -44,7 +44,7 @@ enum class Outcome : std::uint8_t { holds, fails, paused };
 
 /// Tries the tiers from `progress.trying` on, until one holds or the last has failed. `pause` is
 /// asked now and then, on all ranks; the arrays then hold the test state to go on from.
-Outcome try_tiers(Trial& trial, const LossyRun& run, TierProgress& progress,
+Outcome try_tiers(Trial& trial, const LossyRun& run, TierProgress& progress, LegLog& balance,
                   const std::function<bool()>& pause);
 
 }  // namespace sbx::run

@@ -9,7 +9,7 @@ import pytest
 from tests.support.mpirun import PYTHON, mpirun, needs_open_mpi
 
 pytestmark = needs_open_mpi
-# Strings along x. Each start asks for a stop once it has taken `life` steps after the last real one.
+# Strings along x. Each start asks for a stop after `life` test steps at the end.
 PROGRAM = """
 import json, os, signal, sys, numpy as np, sbx
 from mpi4py import MPI

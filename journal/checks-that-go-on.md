@@ -1,0 +1,1 @@
+# Checks that go on where they were

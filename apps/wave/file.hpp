@@ -6,11 +6,13 @@
 #include <span>
 #include <string>
 
+#include "base/disk_work.hpp"
 #include "sbx/error.hpp"
 
 namespace wave {
 
-/// An open file, read and written at given offsets. Errors name the file.
+/// An open file, read and written at given offsets. Errors name the file. Its work shows the
+/// launcher that the rank is alive, however slow the disk is.
 class File {
  public:
   /// An input. Its errors are `Exit::bad_input`, unless they are the disk's fault.
@@ -49,6 +51,7 @@ class File {
   std::filesystem::path path_;
   sbx::Exit on_error_;
   int descriptor_;
+  mutable sbx::PacedWriter writer_;
 };
 
 }  // namespace wave

@@ -14,6 +14,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/life.hpp"
 #include "sbx/launcher.hpp"
 #include "sbx/run.hpp"
 
@@ -35,6 +36,11 @@ std::vector<int> children_of(int rank, int size) {
   return children;
 }
 
+void wait_for_all(std::span<MPI_Request> requests) {
+  const sbx::WorkScope wait(sbx::Work::wait);
+  MPI_Waitall(static_cast<int>(requests.size()), requests.data(), MPI_STATUSES_IGNORE);
+}
+
 /// A first message may take seconds on a large network, so that tree's links come up together here,
 /// and not level by level.
 void greet(int rank, int size, MPI_Comm comm) {
@@ -43,17 +49,19 @@ void greet(int rank, int size, MPI_Comm comm) {
     MPI_Isend(nullptr, 0, MPI_BYTE, parent_of(rank), kGreetingTag, comm, &requests.emplace_back());
   for (const int child : children_of(rank, size))
     MPI_Irecv(nullptr, 0, MPI_BYTE, child, kGreetingTag, comm, &requests.emplace_back());
-  MPI_Waitall(static_cast<int>(requests.size()), requests.data(), MPI_STATUSES_IGNORE);
+  wait_for_all(requests);
 }
 
 template <class T>
 void send(const std::vector<T>& values, int to, MPI_Comm comm) {
+  const sbx::WorkScope wait(sbx::Work::wait);
   MPI_Send(values.data(), static_cast<int>(values.size() * sizeof(T)), MPI_BYTE, to, kGatherTag,
            comm);
 }
 
 template <class T>
 void append_received(std::vector<T>& values, int from, MPI_Comm comm) {
+  const sbx::WorkScope wait(sbx::Work::wait);
   MPI_Status status;
   MPI_Probe(from, kGatherTag, comm, &status);
   int bytes = 0;
@@ -93,6 +101,7 @@ bool all_arrive(int rank, int size, MPI_Comm comm, std::chrono::duration<double>
 /// Thousands of ranks may wait their turn, and must leave the cores to those whose turn it is.
 template <class Test>
 void wait_politely(const std::function<void()>& meanwhile, const Test& test) {
+  const sbx::WorkScope wait(sbx::Work::wait);
   constexpr std::chrono::milliseconds kNap{1};
   const auto nap_from = std::chrono::steady_clock::now() + 2 * kNap;
   int done = 0;
@@ -238,6 +247,7 @@ std::vector<std::vector<std::byte>> Team::gather(std::span<const std::byte> mine
 
 void Team::send_to_root(std::span<const std::byte> bytes,
                         const std::function<void()>& meanwhile) const {
+  const sbx::WorkScope wait(sbx::Work::wait);
   wait_politely(meanwhile, [&](int* asked) { MPI_Iprobe(0, 0, comm_, asked, MPI_STATUS_IGNORE); });
   MPI_Recv(nullptr, 0, MPI_BYTE, 0, 0, comm_, MPI_STATUS_IGNORE);
   MPI_Send(bytes.data(), static_cast<int>(bytes.size()), MPI_BYTE, 0, 0, comm_);
@@ -255,7 +265,7 @@ void Team::receive(std::span<Incoming> all) const {
               &requests.emplace_back());
     MPI_Isend(nullptr, 0, MPI_BYTE, from, 0, comm_, &requests.emplace_back());
   }
-  MPI_Waitall(static_cast<int>(requests.size()), requests.data(), MPI_STATUSES_IGNORE);
+  wait_for_all(requests);
   for (std::size_t i = 0; i < all.size(); ++i) require_whole(all[i].bytes, sums[i]);
 }
 
@@ -275,7 +285,7 @@ void Team::swap_with(std::span<Swap> peers) const {
     }
   }
   if (requests.empty()) return;
-  MPI_Waitall(static_cast<int>(requests.size()), requests.data(), MPI_STATUSES_IGNORE);
+  wait_for_all(requests);
   for (auto& [rank, out, in] : peers) {
     if (rank != rank_ && !out.empty()) out.pop_back();
     if (rank == rank_ || in.empty()) continue;
@@ -323,6 +333,7 @@ std::string Team::from_root(const std::function<std::string()>& work) const {
 }
 
 void Team::fail(const sbx::Error& error) const {
+  const sbx::WorkScope wait(sbx::Work::wait);
   const auto code = static_cast<int>(error.exit());
   sbx::note_exit(error.exit());
   // Higher ranks wait longer, so that the first abort usually silences the rest.

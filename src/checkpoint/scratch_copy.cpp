@@ -108,7 +108,6 @@ void trade(const comm::Communicator& comm, int to, const std::function<Buffer()>
       if (given.empty()) to = -1;
       if (taken.empty()) from = -1;
       if (from >= 0) take(taken);
-      pulse::working();
     }
   } catch (...) {
     comm::abandon(std::move(given));

@@ -48,6 +48,7 @@ void Threads::run(const std::function<void(int)>& work) {
 
 void Threads::serve(int thread) {
   const base::DefaultArithmetic arithmetic;
+  const WorkScope unwatched(Work::clients);  // Its work shows on the thread that it helps.
   helps = true;
   sigset_t for_others;
   sigfillset(&for_others);

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/disk_work.hpp"
 #include "pulse/handover.hpp"
 #include "pulse/page.hpp"
 
@@ -25,8 +26,9 @@ AtLoad& at_load() {
 
 /// The launcher's own variables are in every rank's copies, and no script need pass them on.
 bool is_setting(std::string_view name) {
-  constexpr std::array kOwn{kFolderVariable, kSocketVariable, kRollVariable, kWordPeriodVariable,
-                            kClaimVariable,  kJobVariable,    kStartVariable};
+  constexpr std::array kOwn{kFolderVariable,     kSocketVariable,      kRollVariable,
+                            kWordPeriodVariable, kClaimVariable,       kJobVariable,
+                            kStartVariable,      kStallTimeoutVariable};
   const auto begins = [&](std::string_view other) { return name.starts_with(other); };
   return begins("SBX_") && std::ranges::none_of(kHostVariables, begins) &&
          std::ranges::count(kOwn, name) == 0;

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "base/life.hpp"
 
 // They are null unless the program has that sanitizer, whether or not sbx was built with it.
 // NOLINTBEGIN(bugprone-reserved-identifier,cert-dcl*,readability-identifier-naming)
@@ -105,6 +106,7 @@ void Fiber::enter() {
 }
 
 void Fiber::switch_over(Side& from, Side& to) {
+  const WorkScope other_side(Work::clients);
   std::fegetenv(&arithmetic_);
   pthread_sigmask(SIG_SETMASK, nullptr, &to.context.uc_sigmask);
   void* fake_stack = nullptr;

@@ -13,7 +13,9 @@
 #include <future>
 #include <system_error>
 
+#include "base/disk_work.hpp"
 #include "base/folder.hpp"
+#include "base/life.hpp"
 
 // The C library's `clone`, by its other name. The thread sanitizer replaces `clone` and takes it
 // for a fork. With shared memory, it then overlooks every lock and hand-over of the calling thread.
@@ -44,7 +46,10 @@ class File {
   }
   File(const File&) = delete;
   File& operator=(const File&) = delete;
-  ~File() { ::close(descriptor_); }
+  ~File() {
+    ::close(descriptor_);
+    note_progress();
+  }
 
   int get() const { return descriptor_; }
 
@@ -94,13 +99,8 @@ class PosixFileSystem final : public FileSystem {
   std::vector<std::byte> read(const Path& path, std::int64_t offset, std::int64_t count) override {
     const File file(path, O_RDONLY);
     std::vector<std::byte> bytes(std::clamp<std::int64_t>(file.size() - offset, 0, count));
-    std::size_t done = 0;
-    while (done < bytes.size()) {
-      const auto got = ::pread(file.get(), &bytes[done], bytes.size() - done, offset + done);
-      if (got == 0) break;
-      if (got < 0 && errno != EINTR) file.fail("read");
-      if (got > 0) done += got;
-    }
+    const std::int64_t done = read_at(file.get(), offset, bytes);
+    if (done < 0) file.fail("read");
     bytes.resize(done);
     return bytes;
   }

@@ -14,7 +14,7 @@
 
 #include "base/checksum.hpp"
 #include "base/folder.hpp"
-#include "pulse/pulse.hpp"
+#include "base/stopwatch.hpp"
 #include "store/format/names.hpp"
 
 namespace sbx::stream {
@@ -24,8 +24,6 @@ namespace fs = std::filesystem;
 
 /// The checksum chains over these, so this size is part of the format.
 constexpr std::int64_t kBlockBytes = 1 << 20;
-/// The launcher hears of progress after each call.
-constexpr std::int64_t kMostBytesOfCall = 16 << 20;
 
 }  // namespace
 
@@ -77,9 +75,12 @@ bool OutputFile::take_over(std::int64_t size, std::uint64_t expected) {
   off_t from = header_bytes_;
   off_t to = header_bytes_;
   const std::int64_t end = header_bytes_ + size;
-  while (to<end&& ::copy_file_range(old, &from, descriptor_, &to,
-                                    std::min(end - to, kMostBytesOfCall), 0)> 0)
-    pulse::disk_working();
+  while (to < end) {
+    const base::Stopwatch watch;
+    const auto put =
+        ::copy_file_range(old, &from, descriptor_, &to, std::min(end - to, writer_.room()), 0);
+    if (put <= 0 || !check(writer_.note_written(descriptor_, put, watch.seconds()), "sync")) break;
+  }
   ::close(old);
   if (to == end && checksum(size) == expected) return true;
   summed_bytes_ = 0;
@@ -102,32 +103,19 @@ void OutputFile::publish() {
 }
 
 void OutputFile::write(std::int64_t offset, std::span<const std::byte> bytes) {
-  while (!bytes.empty() && failure_.empty()) {
-    const auto count = std::min(std::ssize(bytes), kMostBytesOfCall);
-    const auto put = ::pwrite(descriptor_, bytes.data(), count, offset);
-    if ((put < 0 && errno == EINTR) || !check(put > 0, "write")) continue;
-    bytes = bytes.subspan(put);
-    offset += put;
-    pulse::disk_working();
-  }
+  if (failure_.empty()) check(writer_.write(descriptor_, offset, bytes), "write");
 }
 
 std::uint64_t OutputFile::checksum(std::int64_t size) {
   std::vector<std::byte> block;
   while (summed_bytes_ < size) {
     block.resize(std::min(kBlockBytes, size - summed_bytes_));
-    for (std::int64_t done = 0; done < std::ssize(block);) {
-      errno = ENODATA;  // For a file that something else has cut short.
-      const auto got = ::pread(descriptor_, &block[done], block.size() - done,
-                               header_bytes_ + summed_bytes_ + done);
-      if (got < 0 && errno == EINTR) continue;
-      if (!check(got > 0, "read")) return 0;
-      done += got;
-    }
+    errno = ENODATA;  // For a file that something else has cut short.
+    const auto got = read_at(descriptor_, header_bytes_ + summed_bytes_, block);
+    if (!check(got == std::ssize(block), "read")) return 0;
     if (std::ssize(block) < kBlockBytes) return base::checksum(block, sum_);
     sum_ = base::checksum(block, sum_);
     summed_bytes_ += kBlockBytes;
-    pulse::disk_working();
   }
   return sum_;
 }
@@ -135,7 +123,7 @@ std::uint64_t OutputFile::checksum(std::int64_t size) {
 void OutputFile::sync() {
   struct stat own {};
   struct stat named {};
-  if (!check(::fdatasync(descriptor_) == 0 && ::fstat(descriptor_, &own) == 0, "sync")) return;
+  if (!check(writer_.sync(descriptor_) && ::fstat(descriptor_, &own) == 0, "sync")) return;
   if (::stat(path_.c_str(), &named) != 0 || named.st_ino != own.st_ino) {
     failure_ = path_.string() +
                " was moved, removed or replaced during the run. The same command writes it again";

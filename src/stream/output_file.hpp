@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "base/disk_work.hpp"
 #include "stream/obstacle.hpp"
 
 namespace sbx::stream {
@@ -48,6 +49,7 @@ class OutputFile {
   std::int64_t header_bytes_;
   bool replaces_ = false;
   int descriptor_ = -1;
+  PacedWriter writer_;
   std::int64_t summed_bytes_ = 0;  ///< Whole blocks.
   std::uint64_t sum_ = 0;
   bool has_durable_name_ = false;

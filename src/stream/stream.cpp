@@ -1,5 +1,6 @@
 #include "sbx/stream.hpp"
 
+#include "base/life.hpp"
 #include "run/access.hpp"
 #include "stream/open_stream.hpp"
 
@@ -27,6 +28,7 @@ Field<T> reals_of(const std::string& name, const Stream::Data& data, Box box, Ha
 }  // namespace
 
 Stream::Stream(Run& run, const std::filesystem::path& file) {
+  const WorkScope own(Work::own);
   const auto open = std::make_shared<stream::OpenStream>(run, file);
   stream::OpenStream::attach(open);
   run::observe(run, open);
@@ -45,15 +47,18 @@ stream::OpenStream& Stream::opened() const {
 }
 
 void Stream::append(std::int64_t step, const Data& data) {
+  const WorkScope own(Work::own);
   opened().append(step, {Kind::once, data.bytes});
 }
 
 void Stream::append_parts(std::int64_t step, const Data& part) {
+  const WorkScope own(Work::own);
   opened().append(step, {Kind::parts, part.bytes});
 }
 
 void Stream::append_field(std::int64_t step, const Data& values, const Index3& grid, const Box& box,
                           const Halo& halo) {
+  const WorkScope own(Work::own);
   stream::OpenStream& open = opened();
   require_no_nan_(values, box, halo);
   open.append(step,

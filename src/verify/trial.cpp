@@ -325,7 +325,6 @@ void Trial::put_bytes_back() {
 std::vector<double> sources_aside(const Subject& subject, std::int64_t steps_done) {
   const checkpoint::TestSteps testing(subject.checkpointer->kept());
   const NoTraps arithmetic(subject.arithmetic);
-  pulse::working();
   std::vector<double> amplitudes;
   subject.exchanger->aside([&] { amplitudes = subject.solver->sources(steps_done); });
   return amplitudes;

@@ -216,7 +216,7 @@ class Solver {
       MPI_Probe(MPI_ANY_SOURCE, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     if (what == "alone") {
       while (std::chrono::steady_clock::now() < until) {
-        sbx::pulse::working_alone();
+        sbx::pulse::working();
         std::this_thread::sleep_for(std::chrono::milliseconds(10));
       }
       return;

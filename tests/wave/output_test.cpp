@@ -136,7 +136,7 @@ TEST_F(Folder, AFileThatWasHalfWayAsideIsNotLost) {
   EXPECT_EQ(File::open(out_ / "superseded/result").head(100), "old");
 }
 
-TEST(NearField, GivesSignsOfLifeAsItAddsToALongGather) {
+TEST(NearField, AddsToALongGather) {
   const Problem problem{.grid = {16, 16, 16},
                         .spacing_m = {20, 20, 20},
                         .dt_s = 0.002,
@@ -144,14 +144,12 @@ TEST(NearField, GivesSignsOfLifeAsItAddsToALongGather) {
                         .receivers = {{.node = {6, 4, 4}}},
                         .between_nodes = true};
   const std::array speeds{1500.0};
-  int signs = 0;
-  NearField near_field(problem, speeds, speeds, [&] { ++signs; });
+  NearField near_field(problem, speeds, speeds);
   EXPECT_FALSE(near_field.prepare_for(-1));
   sbx::TraceTable table;
   table.receivers = 1;
   table.samples.resize(table.steps = 10'000);
   near_field.add_to(table, {});
-  EXPECT_GE(signs, 100);
   EXPECT_NE(table.samples[79], 0);
 }
 
@@ -163,13 +161,12 @@ TEST(NearField, PreparesNothingForStepsAfterItsLastTerm) {
                   .receivers = {{.node = {6, 4, 4}}},
                   .between_nodes = true};
   problem.wavelet = {.interval_s = 0.002, .samples = std::vector(50, 1.0)};
-  int signs = 0;
-  NearField near_field(problem, std::array{4000.0}, std::array{300.0}, [&] { ++signs; });
+  NearField near_field(problem, std::array{4000.0}, std::array{300.0});
   std::int64_t end = 0;
   while (!near_field.has_ended(end)) ++end;
   sbx::TraceTable table{2 * end, 1, std::vector<double>(2 * end)};
   near_field.add_to(table, {.first_step = end});
-  EXPECT_EQ(signs, 0);
+  EXPECT_FALSE(near_field.prepare_for(-1));
   near_field.add_to(table, {});
   const auto silent_from = [&](auto step) {
     return std::all_of(table.samples.begin() + static_cast<std::int64_t>(step), table.samples.end(),

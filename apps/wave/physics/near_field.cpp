@@ -12,8 +12,6 @@ namespace wave {
 namespace {
 
 constexpr std::int64_t kTerms = NearFieldSeries::kTerms;
-/// Receivers or rows between two signs of life.
-constexpr std::int64_t kItemsBetweenSigns = 64;
 
 /// Turns a series in `omega^2` into one in `(2 sin(omega interval / 2))^2`, which is minus a second
 /// difference.
@@ -81,11 +79,10 @@ class WaveletTable {
 }  // namespace
 
 NearField::NearField(const Problem& problem, std::span<const double> source_speeds,
-                     std::span<const double> receiver_speeds, std::function<void()> still_working)
+                     std::span<const double> receiver_speeds)
     : problem_(problem),
       source_speeds_(source_speeds.begin(), source_speeds.end()),
       receiver_speeds_(receiver_speeds.begin(), receiver_speeds.end()),
-      still_working_(std::move(still_working)),
       series_(problem),
       end_step_(problem.last_firing_step() +
                 kTerms * stride_of(problem, slowest(source_speeds), slowest(receiver_speeds))) {}
@@ -97,7 +94,6 @@ bool NearField::prepare_for(double seconds) {
     const Source& source = problem.sources[sources_done_];
     const double c = source_speeds_[sources_done_];
     for (std::int64_t number = 0; number < std::ssize(problem.receivers); ++number) {
-      if (number % kItemsBetweenSigns == 0) still_working_();
       const Point& receiver = problem.receivers[number];
       if (!series_.reaches(source.point, receiver)) continue;
       const auto stride = stride_of(problem, c, receiver_speeds_[number]);
@@ -124,7 +120,6 @@ void NearField::add_to(sbx::TraceTable& table, const sbx::TraceWindow& window) {
       const auto first = receivers.lower_bound(window.first_receiver);
       const auto end = receivers.lower_bound(window.first_receiver + table.receivers);
       for (std::int64_t row = 0; first != end && row < table.steps; ++row) {
-        if (row % kItemsBetweenSigns == 0) still_working_();
         std::array<double, 2 * kTerms - 1> values{};
         for (auto step = first_step + row - kTerms * stride; double& value : values)
           value = unit.at(step += stride);

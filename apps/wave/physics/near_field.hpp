@@ -4,7 +4,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <map>
 #include <span>
 #include <utility>
@@ -19,7 +18,7 @@ class NearField {
  public:
   /// The speeds are at each source's and each receiver's nearest node, in m/s.
   NearField(const Problem& problem, std::span<const double> source_speeds,
-            std::span<const double> receiver_speeds, std::function<void()> still_working);
+            std::span<const double> receiver_speeds);
 
   /// Weighs pairs of a source and a receiver for about so long, and returns whether all are done.
   bool prepare_for(double seconds);
@@ -35,7 +34,6 @@ class NearField {
   const Problem& problem_;
   std::vector<double> source_speeds_;
   std::vector<double> receiver_speeds_;
-  std::function<void()> still_working_;
   NearFieldSeries series_;
   double end_step_;
   std::size_t sources_done_ = 0;

@@ -8,7 +8,6 @@
 #include <numbers>
 
 #include "base/assert.hpp"
-#include "base/long_work.hpp"
 
 namespace sbx::codec {
 namespace {
@@ -149,7 +148,6 @@ Modes principal_modes(const Columns& columns, double floor) {
   std::vector<Vector> triangle;
   Vector column(columns.size);
   for (const auto index : coarse_to_fine(columns.count)) {
-    base::note_long_work();
     columns.fill(index, column);
     const double least = std::max(negligible, 4 * kEpsilon * length(column));
     Vector shares(span.count());

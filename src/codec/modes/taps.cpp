@@ -4,7 +4,6 @@
 #include <numbers>
 
 #include "base/assert.hpp"
-#include "base/long_work.hpp"
 
 namespace sbx::codec {
 namespace {
@@ -35,7 +34,6 @@ std::vector<double> taps_of(std::span<const std::complex<double>> symbol, std::i
   for (std::int64_t j = 0; j < n; ++j) roots[j] = unit_root(j, n);
   std::vector<double> taps(n);
   for (std::int64_t j = 0; 2 * j <= n; ++j) {
-    base::note_long_work();
     double even = symbol[0].real() / 2;
     double odd = 0;
     for (std::int64_t k = 1, turns = j; 2 * k < n; ++k, turns += turns + j < n ? j : j - n) {

@@ -94,7 +94,7 @@ const Blocks& HomeArrays::share(std::size_t fields) {
     auto window = comm::Window::make(comm, mates_, own_bytes_);
     if (!window) break;
     windows_.push_back(std::move(*window));
-    run_->still_working();
+    run_->progress();
   }
   return windows_.size() < fields ? apart_ : joined_;
 }

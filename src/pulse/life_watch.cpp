@@ -1,0 +1,23 @@
+#include "pulse/life_watch.hpp"
+
+#include <utility>
+
+#include "base/life.hpp"
+
+namespace sbx::pulse {
+
+LifeWatch::LifeWatch(std::chrono::duration<double> period, std::function<void()> tell)
+    : looks_in_period_(static_cast<std::int64_t>(period / kBetweenLooksForLife)),
+      tell_(period.count() > 0 ? std::move(tell) : nullptr) {}
+
+// The supervisor sees the steps on its own host, so they need no word.
+void LifeWatch::look(Page& page, bool is_seen) {
+  if (look_for_life()) ++page.beats;
+  const bool has_moved = std::exchange(beats_, page.beats) != page.beats;
+  if (std::exchange(step_, page.step) != page.step) quiet_looks_ = 0;
+  if (quiet_looks_++ < looks_in_period_ || !has_moved || is_seen || !tell_) return;
+  quiet_looks_ = 1;
+  tell_();
+}
+
+}  // namespace sbx::pulse

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstring>
 #include <iterator>
+#include <map>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -81,24 +82,27 @@ Segment::Segment(base::ByteReader& in) {
 }
 
 void Segment::write(base::ByteWriter& out, IndexRange receivers, IndexRange steps) const {
+  if (steps.end <= first_step_ || steps.first >= first_step_ + steps_) return;
+  std::vector<std::size_t> places;
+  for (std::size_t i = 0; i < receivers_.size(); ++i) {
+    if (receivers_[i] >= receivers.first && receivers_[i] < receivers.end) places.push_back(i);
+  }
+  write_some(out, places, steps);
+}
+
+void Segment::write_some(base::ByteWriter& out, std::span<const std::size_t> places,
+                         IndexRange steps) const {
   const auto first = std::max(steps.first, first_step_);
   const auto length = std::min(steps.end, first_step_ + steps_) - first;
-  if (length <= 0) return;
-  const auto wanted = [&](std::int64_t one) {
-    return one >= receivers.first && one < receivers.end;
-  };
-  const auto count = std::ranges::count_if(receivers_, wanted);
-  if (count == 0) return;
+  const std::int64_t count = std::ssize(places);
+  if (length <= 0 || count == 0) return;
   std::visit(
       [&]<class T>(const std::vector<T>& samples) {
         out.put(kFormatVersion);
         out.put<std::uint8_t>(sizeof(T));
         for (const auto number : {first, length, count}) out.put_varint(number);
-        for (const auto receiver : receivers_) {
-          if (wanted(receiver)) out.put_varint(receiver);
-        }
-        for (std::size_t i = 0; i < receivers_.size(); ++i) {
-          if (!wanted(receivers_[i])) continue;
+        for (const auto i : places) out.put_varint(receivers_[i]);
+        for (const auto i : places) {
           out.put_bytes(
               std::as_bytes(std::span(samples).subspan(i * steps_ + first - first_step_, length)));
         }
@@ -145,6 +149,43 @@ std::vector<std::byte> Samples::pack(IndexRange receivers, IndexRange steps) {
     for (const auto& segment : *segments) segment.write(out, receivers, steps);
   }
   return bytes;
+}
+
+void Samples::deal(std::span<const int> owners, int self,
+                   const std::function<void(int, std::vector<std::byte>)>& send) {
+  constexpr std::int64_t kPartBytes = 1 << 20;
+  close_rows();
+  std::map<int, std::vector<std::byte>> parts;
+  for (const auto* segments : {&stored_, &new_}) {
+    for (const auto& segment : *segments) {
+      std::map<int, std::vector<std::size_t>> places;
+      for (std::size_t i = 0; const auto receiver : segment.receivers())
+        places[owners[receiver]].push_back(i++);
+      places.erase(self);
+      const auto most = static_cast<std::size_t>(kPartBytes / 8 / segment.steps() + 1);
+      for (const auto& [owner, all] : places) {
+        for (std::size_t done = 0; done < all.size(); done += most) {
+          base::ByteWriter out(parts[owner]);
+          segment.write_some(out, std::span(all).subspan(done, std::min(most, all.size() - done)));
+          if (std::ssize(parts[owner]) >= kPartBytes) send(owner, std::exchange(parts[owner], {}));
+        }
+      }
+    }
+  }
+  for (auto& [owner, part] : parts) {
+    if (!part.empty()) send(owner, std::move(part));
+  }
+}
+
+void Samples::add_squares(std::span<double> sums, const std::function<bool(std::int64_t)>& counts) {
+  close_rows();
+  for (const auto* segments : {&stored_, &new_}) {
+    for (const auto& segment : *segments) {
+      segment.for_each([&](std::int64_t receiver, std::int64_t step, double sample) {
+        if (counts(step)) sums[receiver] += sample * sample;
+      });
+    }
+  }
 }
 
 void Samples::in_order(std::span<const Segment> others,

@@ -36,6 +36,9 @@ class Segment {
 
   /// Writes the part that has these receivers and steps, if there is one.
   void write(base::ByteWriter& out, IndexRange receivers = {}, IndexRange steps = {}) const;
+  /// Writes the part that has the receivers at these places of `receivers()`.
+  void write_some(base::ByteWriter& out, std::span<const std::size_t> places,
+                  IndexRange steps = {}) const;
 
   [[nodiscard]] std::span<const std::int64_t> receivers() const { return receivers_; }
   [[nodiscard]] std::int64_t first_step() const { return first_step_; }
@@ -78,6 +81,12 @@ class Samples {
   /// The samples that no earlier call has returned.
   std::vector<std::byte> take_new();
   std::vector<std::byte> pack(IndexRange receivers, IndexRange steps = {});
+  /// Calls `send(owner, bytes)` with the samples of every owner but `self`, in parts of about a
+  /// MiB. `owners` is by receiver.
+  void deal(std::span<const int> owners, int self,
+            const std::function<void(int, std::vector<std::byte>)>& send);
+  /// Adds the square of each sample to its receiver's sum, if `counts(step)`.
+  void add_squares(std::span<double> sums, const std::function<bool(std::int64_t)>& counts);
   /// Calls `visit(receiver, sample)` in the order of the steps, on these and on `others`.
   void in_order(std::span<const Segment> others,
                 const std::function<void(std::int64_t, double)>& visit);

@@ -12,7 +12,10 @@ LifeWatch::LifeWatch(std::chrono::duration<double> period, std::function<void()>
 
 // The supervisor sees the steps on its own host, so they need no word.
 void LifeWatch::look(Page& page, bool is_seen) {
-  if (look_for_life()) ++page.beats;
+  if (look_for_life()) {
+    ++page.own_beats;
+    ++page.beats;
+  }
   const bool has_moved = std::exchange(beats_, page.beats) != page.beats;
   if (std::exchange(step_, page.step) != page.step) quiet_looks_ = 0;
   if (quiet_looks_++ < looks_in_period_ || !has_moved || is_seen || !tell_) return;

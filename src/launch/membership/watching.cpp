@@ -18,7 +18,7 @@ constexpr int kProbesPerSample = 3;
 /// With more, a sweep would outlast the stall, and its new links would slow those that the ranks
 /// need.
 constexpr int kMostSweptMembers = 128;
-/// However busy its ranks seem, a stop ends once they have neither stepped nor saved for this long.
+/// However busy its ranks seem, a stop ends after so long with no step, save or work of sbx's.
 constexpr Time kStopDeadline = std::chrono::hours(1);
 
 /// A step round the ring that comes to every member, and spreads any few over all racks.
@@ -46,6 +46,7 @@ void Membership::observe(const PulseSample& sample) {
   // If sleep is the program's habit, then it shows on the proven machines too.
   const bool excused = stall_timer_.excuses(now_, sample) && known_.view.proven.contains(self_);
   activity.progress += sample.moved || excused ? 1 : 0;
+  activity.stop_work += activity.stopping && sample.sbx_has_worked ? 1 : 0;
   activity.position.merge(sample.position);
   activity.carried.merge(sample.carried);
   at_stake_ = launch::at_stake(at_stake_, sample, activity.position);
@@ -184,6 +185,7 @@ void Membership::follow_stop() {
   if (!stop_requested_) stop_requested();
   changed(!std::exchange(activity.stopping, true));
   if (std::exchange(seen_.position, activity.position) != activity.position) stop_moved_ = now_;
+  if (std::exchange(seen_.stop_work, activity.stop_work) != activity.stop_work) stop_moved_ = now_;
   if (now_ - std::max(stop_moved_, stop_requested_.value_or(now_)) >
       std::max(kStopDeadline, 60 * settings_.limits.stall)) {
     return report(failed_stop("the stop has passed its deadline"));

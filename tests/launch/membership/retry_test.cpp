@@ -279,6 +279,19 @@ TEST(Retries, AStopEndsRanksThatOnlySeemBusy) {
   cluster.expect_exits(70, 1s);
 }
 
+TEST(Retries, AStopLastsAsLongAsItsArchiveIsWritten) {
+  Running cluster(3);
+  cluster.program.step = 100'000s;
+  cluster.program.still_saves = 1;
+  cluster.run_for(1s);
+  cluster.request_stop(0);
+  for (int look = 0; look < 130; ++look) {
+    cluster.show(1, {.in_run = true, .moved = true, .unstopped = {1}, .sbx_has_worked = true});
+    cluster.run_for(30s);
+  }
+  for (MemberId member = 0; member < 3; ++member) EXPECT_FALSE(cluster.ending(member));
+}
+
 TEST(Retries, AFatalCodeIsNeverRetried) {
   Running cluster(4, 1);
   cluster.program.failure = Trouble::fatal;

@@ -40,6 +40,7 @@ set(sbx_long_tests
   pricing_test_3=55
   release.test_every_release=45
   release.test_manual_of_0_4=40
+  run.test_any_size=110
   run.test_handed_bytes=45
   stream.test_stream_restarts=50
   wave.test_model_files=45

@@ -97,6 +97,6 @@ The test for state that is not protected compares two results value by value, un
 ## What is left
 
 - A faint source of a `step(n)` can move unseen if the round-off of all the others changes in the same start, or if it spans dozens of cubes. A launcher's restart compares no parts.
-- So can a faint pulse on a gradient, if it covers half of the array, or is under about 4e-5 of the background. On other boxes, those limits are an eighth and 8e-5: see [the round-off of coordinates](bugs/round-off-of-coordinates-was-refused.md).
-- [A float beside doubles](bugs/a-float-beside-doubles-was-missed.md) is still missed in a struct whose size does not divide 64 bytes.
+- So can a pulse that is under about 3e-5 of its background: see [a copy of the start](a-copy-of-the-start.md).
+- [A float beside doubles](bugs/a-float-beside-doubles-was-missed.md) is missed if it changes by under 1% in a few structs of no type.
 - A finished store of 0.7 has no tiles of its inputs or sources, and gains them only with its next step.

@@ -184,8 +184,8 @@ struct Identity {
   /// The rest are in a later section, and none before format 16.
   /// If the initial state has tiles: a digest of its bits and boxes, or 1 if that is not known.
   std::optional<std::uint64_t> start_digest{};
-  /// If those tiles have sums of their parts too: a digest of the boxes that they were taken on.
-  std::optional<std::uint64_t> boxes_of_start_parts{};
+  /// If those tiles have sums of their parts too: what `keep_start_copies` gave.
+  std::optional<std::vector<std::vector<std::uint64_t>>> start_cuts{};
   std::optional<Firings> firings{};
   std::optional<SourceMarks> source_marks{};
 

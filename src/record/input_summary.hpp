@@ -31,9 +31,8 @@ struct InputForm {
   std::vector<double> slack{};
   std::vector<double> root_slack{};
   std::vector<double> zero_slack{};  ///< Of `sums`, for zeros that a sum in `double` has missed.
-  /// Of bytes of unknown type. See `Halves`. It is not stored either.
+  /// Whether bytes of unknown type look like floats throughout. It is not stored either.
   bool may_be_floats = false;
-  std::vector<std::int64_t> sums_of_floats{};  ///< Those of such low halves. Not stored.
   static auto fields(auto& s) {
     return std::tie(s.order, s.bytes, s.digest, s.sums, s.root_sums, s.norms);
   }
@@ -41,13 +40,20 @@ struct InputForm {
 
 /// One of the arrays or numbers that an input consists of.
 struct InputColumn {
+  /// The first so many of an input have a place each. The floats that are found in one of unknown
+  /// type are also a column, whose place is higher by this. See verify/float_lanes.hpp.
+  static constexpr std::uint8_t kPlaces = 16;
+
   std::uint8_t place = 0;
   std::uint8_t numbers = 0;  ///< A `Numbers`.
   std::uint64_t sizes = 0;   ///< A digest of its size on each rank.
   /// A digest of which bytes occur, if it is a text or a list that all ranks share, or a map of the
-  /// grid. It is 0 for any other, which may hold local indices, and for real numbers.
+  /// grid. It is 0 for any other, which may hold local indices, and for real numbers. For floats
+  /// that were found, it is a digest of their lanes, whose lowest bit is set if they are a guess.
   std::uint64_t alphabet = 0;
   std::vector<InputForm> forms{};  ///< All that fit.
+
+  [[nodiscard]] bool is_found() const { return place >= kPlaces; }
   static auto fields(auto& s) { return std::tie(s.place, s.numbers, s.sizes, s.alphabet, s.forms); }
 };
 

@@ -55,7 +55,7 @@ double trait_of(const run::CheckRecord& record, const std::string& fingerprint) 
   for (const auto& input : declared ? declared->inputs : std::span<const run::InputSummary>()) {
     for (const run::InputColumn& column : input.columns) {
       const run::InputForm* form = form_for_trait(column, !outline);
-      if (form == nullptr) continue;
+      if (form == nullptr || column.is_found()) continue;
       if (form->norms.size() != 1 || !std::isnormal(form->norms[0])) {
         digest = run::scramble(digest + form->digest);
         continue;

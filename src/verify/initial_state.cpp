@@ -14,6 +14,7 @@
 #include "comm/deferral.hpp"
 #include "verify/checks.hpp"
 #include "verify/local_signature.hpp"
+#include "verify/start_copy.hpp"
 
 namespace sbx::run {
 namespace {
@@ -85,13 +86,14 @@ Field<double> parts_row(const Tiling& tiling, std::vector<double>& sums) {
 /// Holds the state in the arrays to a store's initial one.
 class StartComparer {
  public:
-  StartComparer(const Subject& subject, std::optional<std::uint64_t> boxes_of_parts)
-      : comm_(subject.comm),
+  StartComparer(const Subject& subject, const Identity& stored)
+      : subject_(&subject),
+        comm_(subject.comm),
         state_(subject.state),
         tiling_(*comm_, *state_),
         then_(blank_marks(tiling_)),
-        has_parts_(boxes_of_parts.has_value()),
-        has_other_boxes_(has_parts_ && boxes_of_parts != digest_of_boxes(subject)) {
+        has_parts_(stored.start_cuts.has_value()) {
+    if (has_parts_) cuts_then_ = *stored.start_cuts;
     then_.recall(*subject.checkpointer);
     if (has_parts_) subject.checkpointer->recall(parts_row(tiling_, changes_));
   }
@@ -107,8 +109,9 @@ class StartComparer {
       for (std::size_t i = 0; i < tiles_.size(); ++i)
         changes_.push_back(now_.value(i) - then_.value(i));
     }
-    auto tile = has_parts_ ? first_odd_tile() : std::nullopt;
-    if (!tile && then_.departure(*comm_, now_, harmless)) {
+    if (const auto array = has_parts_ ? first_odd_array(harmless) : std::nullopt) return array;
+    auto tile = then_.departure(*comm_, now_, harmless);
+    if (tile) {
       allow_for_backgrounds();
       tile = then_.departure(*comm_, now_, harmless);
     }
@@ -120,26 +123,9 @@ class StartComparer {
     return tiling_.array_of(tiling_.portion().first + static_cast<std::int64_t>(tile));
   }
 
-  /// For each array, the largest change that half of the parts of any one tile have.
-  [[nodiscard]] std::vector<double> broad_changes() const {
-    std::vector<double> largest(state_->size());
-    for (std::size_t tile = 0; tile < tiles_.size(); ++tile) {
-      std::array<double, kParts> sizes{};
-      std::ranges::transform(std::span(changes_).subspan(kParts * tile, kParts), sizes.begin(),
-                             [](double change) { return std::fmax(std::abs(change), 0); });
-      std::ranges::sort(sizes);
-      largest[array_at(tile)] = std::max(largest[array_at(tile)], sizes[kParts / 2]);
-    }
-    comm_->start_all_reduce(std::span(largest), MPI_MAX).wait();
-    return largest;
-  }
-
-  // A steep background has so much variation that a pulse on it is a harmless share. But no part
-  // may stand out from both the round-off of `float` and the change that most of its array has.
-  // On other boxes, coordinates round otherwise in some places only, and steep slopes magnify that.
-  // So there an eighth of the array is enough, if that is 3 tiles. A change that any one tile has
-  // throughout also counts, but only up to a higher floor, since it may be a wide pulse's.
-  [[nodiscard]] std::optional<std::int64_t> first_odd_tile() const {
+  /// For each array, how far a part may move by the round-off of `float`, and by the change that
+  /// most of the array has.
+  [[nodiscard]] std::vector<double> noise_of_parts() const {
     constexpr int kOctaves = 64;
     constexpr double kOverTheUsual = 32;
     std::vector<double> loudest(state_->size());
@@ -155,26 +141,45 @@ class StartComparer {
     }
     comm_->start_all_reduce(std::span(loudest), MPI_MAX).wait();
     comm_->start_all_reduce(std::span(squares_by_octave), MPI_SUM).wait();
-    std::vector<double> most = state_->largest();
-    const auto broad = has_other_boxes_ ? broad_changes() : std::vector<double>(most.size());
-    for (std::size_t array = 0; array < most.size(); ++array) {
+    std::vector<double> noise(loudest.size());
+    for (std::size_t array = 0; array < noise.size(); ++array) {
       const auto own = std::span(squares_by_octave).subspan(kOctaves * array, kOctaves);
       std::partial_sum(own.begin(), own.end(), own.begin());
-      const auto tiles = static_cast<double>(tiling_.tiles_of(array));
-      const double widespread = has_other_boxes_ ? std::clamp(3 / tiles, 0.125, 0.5) : 0.5;
-      const auto usual = std::ranges::lower_bound(own, widespread * own.back()) - own.begin();
-      const double share = kSigmas * 0x1p-23 + kOverTheUsual * std::exp2(-usual);
-      const double floor = 2 * kFloatShare * most[array];
-      most[array] = std::max(std::fmin(std::fmax(kOverTheUsual * broad[array], floor), 4 * floor),
-                             share * loudest[array]);
+      const auto usual = std::ranges::lower_bound(own, own.back() / 2) - own.begin();
+      noise[array] = (kSigmas * 0x1p-23 + kOverTheUsual * std::exp2(-usual)) * loudest[array];
     }
-    std::int64_t first = tiling_.portion().total;
+    return noise;
+  }
+
+  // A steep background has so much variation that a pulse on it is a harmless share. But no part,
+  // and no node, may stand out from the round-off of its array and of its coordinates.
+  [[nodiscard]] std::optional<std::size_t> first_odd_array(double harmless) const {
+    constexpr double kRootOfAPartsNodes = 22.6;
+    const auto noise = noise_of_parts();
+    const auto largest = state_->largest();
+    std::vector<double> moved(noise.size());
     for (std::size_t i = 0; i < changes_.size(); ++i) {
-      if (std::abs(changes_[i]) > most[array_at(i / kParts)])
-        first = std::min(first, tiling_.portion().first + static_cast<std::int64_t>(i / kParts));
+      double& most = moved[array_at(i / kParts)];
+      most = std::fmax(most, std::abs(changes_[i]));
     }
-    first = comm_->all_reduce(first, MPI_MIN);
-    return first < tiling_.portion().total ? std::optional(first) : std::nullopt;
+    comm_->start_all_reduce(std::span(moved), MPI_MAX).wait();
+    std::vector<std::vector<std::uint64_t>> cuts_now;
+    for (std::size_t array = 0; array < moved.size(); ++array) {
+      const double floor = 2 * kFloatShare * largest[array];
+      const double error_of_copy = kStartCopyShare * largest[array];
+      NodeChanges nodes;
+      if (moved[array] > error_of_copy && !cuts_then_.at(array).empty()) {
+        if (cuts_now.empty()) cuts_now = cuts_of(*subject_);
+        nodes = compare_with_start_copy(*subject_, array, cuts_then_[array], cuts_now[array]);
+      }
+      const double node_noise =
+          std::min(noise[array] / (2 * kRootOfAPartsNodes), harmless * largest[array]);
+      if (comm_->any(nodes.unexplained > std::max(floor, node_noise) + error_of_copy ||
+                     moved[array] > std::max(floor, noise[array]) +
+                                        kSigmas * kRootOfAPartsNodes * nodes.by_coordinates))
+        return array;
+    }
+    return {};
   }
 
   // A background has no scale in the marks, but may have the round-off of `float`. That moves each
@@ -205,13 +210,14 @@ class StartComparer {
     }
   }
 
+  const Subject* subject_;
   const comm::Communicator* comm_;
   State* state_;
   Tiling tiling_;
   Marks then_;
   Marks now_;
   bool has_parts_;
-  bool has_other_boxes_;
+  std::vector<std::vector<std::uint64_t>> cuts_then_;
   std::vector<TileSums> tiles_;
   std::vector<double> changes_;  ///< Of each part's sum, or of each tile's if the store has none.
 };
@@ -240,11 +246,23 @@ void Checks::note_initial_state() {
   });
 }
 
+// On other boxes the tiles and the copies tell the round-off of coordinates from an edit.
+bool Checks::has_like_start(const Identity& stored) const {
+  const auto is_within = [&](double share) {
+    return alike(stored.initial.value(), record_.identity.initial.value(), share);
+  };
+  if (is_within(kFloatShare)) return true;
+  if (!stored.start_cuts || !is_within(harmless_once(tolerance_))) return false;
+  return !std::ranges::equal(
+      *stored.start_cuts, cuts_of(subject_),
+      [](const auto& then, const auto& now) { return then.empty() || then == now; });
+}
+
 std::string Checks::compare_initial_tiles(const Identity& stored) {
   if (stored.start_digest.value_or(start_digest_) == start_digest_ || start_digest_ == 0 ||
-      !stored.initial || !alike(*stored.initial, record_.identity.initial.value(), kFloatShare))
+      !stored.initial || !has_like_start(stored))
     return "";
-  StartComparer comparer(subject_, stored.boxes_of_start_parts);
+  StartComparer comparer(subject_, stored);
   std::optional<std::size_t> array;
   in_place_of_the_state(subject_, initial_.value(),
                         [&] { array = comparer.departure(harmless_once(tolerance_)); });
@@ -263,10 +281,10 @@ void Checks::keep_initial_tiles(std::int64_t steps_done) {
   const auto measure = [&] {
     marks = mark_state(*subject_.comm, *subject_.state, sum_tiles(tiling));
     parts = sum_parts(tiling, std::identity());
+    identity.start_cuts = keep_start_copies(subject_);
   };
   // The tiles' owners are peers that a rank with a state at rest has no other reason to connect to.
   if (start_digest_ != 0) {
-    identity.boxes_of_start_parts = digest_of_boxes(subject_);
     steps_done == 0 ? measure() : in_place_of_the_state(subject_, *initial_, measure);
     subject_.checkpointer->keep(parts_row(tiling, parts));
   }

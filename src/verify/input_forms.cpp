@@ -12,6 +12,7 @@
 
 #include "base/checksum.hpp"
 #include "record/nodes.hpp"
+#include "verify/float_lanes.hpp"
 
 namespace sbx::run {
 namespace {
@@ -102,13 +103,16 @@ InputForm with_sums(const comm::Communicator& comm, const InputPart& values,
     sums.finish(comm, form.bytes / sizeof(T), share, form);
   });
   if (values.numbers != Numbers::unknown) return form;
-  Halves halves;
+  // They may be floats if a double's low halves would be wild at most twice as often as its high.
+  std::int64_t surplus = 0;
   order.walk([&](auto offset, auto place, auto length) {
     place /= sizeof(float);
-    for_each_value<float>(values.bytes.subspan(offset, length),
-                          [&](double value) { halves.add(value, place++); });
+    for_each_value<float>(values.bytes.subspan(offset, length), [&](double value) {
+      if (is_wild(value)) surplus += place % 2 == 0 ? 1 : -2;
+      ++place;
+    });
   });
-  halves.judge(comm, form);
+  form.may_be_floats = comm.all_reduce(surplus, MPI_SUM) <= 0;
   return form;
 }
 

@@ -85,31 +85,6 @@ void for_each_value(std::span<const std::byte> bytes, const Work& work) {
   }
 }
 
-/// Bytes of unknown type may be floats, or half as many doubles. An edit of a float is a change in
-/// the last digits of the double whose low half it is. But a real double's low half is noise, and
-/// read as a float it has any size.
-class Halves {
- public:
-  /// Of the float at that `place`.
-  void add(double value, std::uint64_t place) {
-    const bool is_wild = std::abs(value) > 1e12 || std::isnan(value) ||
-                         (std::abs(value) < 1e-12 && std::abs(value) >= FLT_MIN);
-    if (is_wild) surpluses_[place / 2 % surpluses_.size()] += place % 2 == 0 ? 1 : -2;
-  }
-  /// Halves may be floats if the low ones are wild at most twice as often as the high ones. A
-  /// struct may have both types, so each of the form's sums is judged too. Collective.
-  void judge(const comm::Communicator& comm, InputForm& form) {
-    comm.start_all_reduce(std::span<std::int64_t>(surpluses_), MPI_SUM).wait();
-    form.may_be_floats = std::reduce(surpluses_.begin(), surpluses_.end()) <= 0;
-    for (std::size_t i = 0; i < surpluses_.size(); ++i) {
-      if (surpluses_[i] <= 0) form.sums_of_floats.push_back(2 * static_cast<std::int64_t>(i));
-    }
-  }
-
- private:
-  std::array<std::int64_t, InputForm::kSums / 2> surpluses_{};
-};
-
 /// Takes a rank's bytes from `offset` on, which are those from `place` on in an order.
 using Take = std::function<void(std::int64_t offset, std::int64_t place, std::int64_t length)>;
 using Walk = std::function<void(const Take&)>;

@@ -11,6 +11,7 @@
 #include "base/checksum.hpp"
 #include "base/serial.hpp"
 #include "comm/memo.hpp"
+#include "verify/float_lanes.hpp"
 #include "verify/input_forms.hpp"
 #include "verify/input_tiles.hpp"
 
@@ -22,8 +23,14 @@ using Kind = InputChange::Kind;
 using Serial = base::Serial<base::Integers::fixed>;
 
 /// An input's first parts have a column each. The rest are joined, in one for each type.
-constexpr std::size_t kPlaces = 16;
+constexpr std::size_t kPlaces = InputColumn::kPlaces;
 constexpr std::size_t kTypes = 4;
+
+/// The column of unknown type in which those floats were `found`, with no forms.
+InputColumn origin_of(const InputColumn& found) {
+  return {static_cast<std::uint8_t>(found.place - kPlaces),
+          static_cast<std::uint8_t>(Numbers::unknown)};
+}
 
 class Columns {
  public:
@@ -50,11 +57,27 @@ class Columns {
     }
     return columns;
   }
-  InputPart values_of(const InputColumn& column) {
-    return {spans_[column.place * kTypes + column.numbers], Numbers{column.numbers}};
+  /// The column of the floats among the doubles of an `untyped` one, with no forms yet. Collective.
+  std::optional<InputColumn> floats_in(const comm::Communicator& comm, const InputColumn& untyped) {
+    const auto bytes = spans_[key_of(untyped)];
+    const FloatLanes lanes(comm, bytes);
+    const InputColumn column{.place = static_cast<std::uint8_t>(untyped.place + kPlaces),
+                             .numbers = static_cast<std::uint8_t>(Numbers::float32),
+                             .alphabet = 2 * lanes.digest() + (lanes.is_a_guess() ? 1 : 0)};
+    spans_[key_of(column)] = joined_[key_of(column)] = lanes.floats_of(bytes);
+    return lanes.is_mixed() ? std::optional(column) : std::nullopt;
+  }
+  /// Collective.
+  InputPart values_of(const comm::Communicator& comm, const InputColumn& column) {
+    if (column.is_found() && !spans_.contains(key_of(column))) floats_in(comm, origin_of(column));
+    return {spans_[key_of(column)], Numbers{column.numbers}};
   }
 
  private:
+  static std::size_t key_of(const InputColumn& column) {
+    return column.place * kTypes + column.numbers;
+  }
+
   std::uint64_t keys_ = 0;
   std::map<std::size_t, std::span<const std::byte>> spans_;
   std::map<std::size_t, std::vector<std::byte>> joined_;
@@ -74,8 +97,12 @@ InputSummary summarise(const comm::Communicator& comm, const std::string& name,
                        std::span<const InputPart> parts, const Part* array) {
   Columns columns(parts);
   InputSummary summary{name, columns.all(comm), {take_ranges(comm, parts, Numbers::float32)}};
+  for (const InputColumn& column : std::vector(summary.columns)) {
+    const auto floats = is_untyped(column) ? columns.floats_in(comm, column) : std::nullopt;
+    if (floats) summary.columns.push_back(*floats);
+  }
   for (InputColumn& column : summary.columns) {
-    const InputPart values = columns.values_of(column);
+    const InputPart values = columns.values_of(comm, column);
     const std::uint64_t size = values.bytes.size();
     column.sizes =
         comm.all_reduce(base::checksum(std::as_bytes(std::span(&size, 1)), comm.rank()), MPI_BXOR);
@@ -115,13 +142,7 @@ Kind change_of(const InputForm& then, const InputForm& now, const InputColumn& c
     if (now.bytes % sizeof(double) != 0 || !are_near(floats, count)) return kCertain;
     // The low half of what is read as a double may be a number of its own.
     if (now.may_be_floats) return kAsFloats;
-    const bool has_other_floats = std::ranges::any_of(now.sums_of_floats, [&](std::size_t sum) {
-      return sum < floats && !are_near(sum, sum + 1);
-    });
-    if (!are_rounded(floats, count)) return has_other_floats ? kAsFloats : kLikely;
-    // A few doubles can pass for floats by chance.
-    constexpr std::int64_t kBytesThatTell = 16 * InputForm::kSums * sizeof(float);
-    return has_other_floats && now.bytes >= kBytesThatTell ? kAsFloats : kPossible;
+    return are_rounded(floats, count) ? kPossible : kLikely;
   }
   if (!are_near(0, count)) return kCertain;
   return are_rounded(0, count) ? kNone : kPossible;
@@ -203,22 +224,40 @@ struct Comparer {
   [[nodiscard]] Kind on_the_same_boxes() const {
     Kind change = kNone;
     for (const InputColumn& old : then->columns) {
-      if (column_like(old, *now) == nullptr) change = has_other_end ? kPossible : kCertain;
+      if (!old.is_found() && column_like(old, *now) == nullptr)
+        change = has_other_end ? kPossible : kCertain;
     }
-    for (const InputColumn& column : now->columns) {
-      const InputColumn* old = column_like(column, *then);
-      const InputForm* form = form_of(old, InputForm::kByRank);
-      change = std::max(change, form != nullptr && old->sizes == column.sizes
-                                    ? change_of(*form, column.forms.front(), column)
-                                    : of_resized(old, column));
-    }
+    for (const InputColumn& column : now->columns)
+      change = std::max(change, column.is_found() ? of_found(column) : by_rank(column));
     return change;
   }
 
+  [[nodiscard]] Kind by_rank(const InputColumn& column) const {
+    const InputColumn* old = column_like(column, *then);
+    const InputForm* form = form_of(old, InputForm::kByRank);
+    return form != nullptr && old->sizes == column.sizes
+               ? change_of(*form, column.forms.front(), column)
+               : of_resized(old, column);
+  }
+
+  // Round-off in a double gives its low half other bits, so a guess of the lanes seldom survives
+  // it, unless it is slight.
+  [[nodiscard]] Kind of_found(const InputColumn& floats) const {
+    const InputColumn* old = column_like(floats, *then);
+    if (old == nullptr || old->alphabet / 2 != floats.alphabet / 2 || old->sizes != floats.sizes ||
+        by_rank(floats) != kCertain)
+      return kNone;
+    const bool is_a_guess = old->alphabet % 2 != 0;
+    return !is_a_guess || by_rank(*column_like(origin_of(floats), *now)) >= kLikely ? kAsFloats
+                                                                                    : kNone;
+  }
+
   [[nodiscard]] Kind on_other_boxes() const {
-    bool is_proven = then->columns.size() == now->columns.size();
+    bool is_proven = std::ranges::count(then->columns, false, &InputColumn::is_found) ==
+                     std::ranges::count(now->columns, false, &InputColumn::is_found);
     Kind change = kNone;
     for (const InputColumn& column : now->columns) {
+      if (column.is_found()) continue;
       const InputColumn* old = column_like(column, *then);
       auto found = by_forms(old, column);
       if (!found && has_grown(old, column)) found = of_resized(old, column);
@@ -243,7 +282,7 @@ struct Comparer {
     const InputForm& before = *form_of(old, InputForm::kCopies);
     if (before.bytes < steps_done) return kPossible;
     Columns columns((*read)());
-    const InputForm start = take_copies_form(*comm, columns.values_of(column), before.bytes);
+    const InputForm start = take_copies_form(*comm, columns.values_of(*comm, column), before.bytes);
     return std::min(change_of(before, start, column), kPossible);
   }
 
@@ -358,7 +397,6 @@ void for_each_field(InputSummaries& summaries, const auto& each) {
       for (InputForm& form : column.forms) {
         for (auto* slack : {&form.slack, &form.root_slack, &form.zero_slack}) each(*slack);
         each(form.may_be_floats);
-        each(form.sums_of_floats);
       }
     }
   }
@@ -433,7 +471,7 @@ std::optional<Kind> PresentInputs::change_of_tiles(checkpoint::Checkpointer& che
                                                    const InputColumn& column) const {
   if (has_form(column, then.form)) return kNone;
   Columns columns(readers_.at(then.name)());
-  const InputPart values = columns.values_of(column);
+  const InputPart values = columns.values_of(*comm_, column);
   const auto orders = orders_of(*comm_, values, largest_array(*state_));
   std::optional<Kind> least;
   for (std::size_t i = 0; i < orders.size() && least != kNone; ++i) {
@@ -449,6 +487,7 @@ std::optional<Kind> PresentInputs::change_of_tiles(checkpoint::Checkpointer& che
       if (order == InputForm::kByRank || order == InputForm::kMaybe) kind = std::min(kind, kLikely);
       if (tiles.digest() == then.values) kind = std::min(kind, kPossible);
     }
+    if (column.is_found()) kind = std::min(kind, kAsFloats);
     least = std::min(least.value_or(kind), kind);
   }
   return least;
@@ -483,9 +522,10 @@ void PresentInputs::keep_tiles(checkpoint::Checkpointer& checkpointer,
                  (one.form.order == InputForm::kByRank) == (number == 0);
         });
         if (then != stored.end()) all.push_back(*then);
-        if (then != stored.end() || !needs_tiles(column, form)) continue;
+        const bool is_a_guess = column.is_found() && column.alphabet % 2 != 0;
+        if (then != stored.end() || is_a_guess || !needs_tiles(column, form)) continue;
         Columns columns(readers_.at(input.name)());
-        const InputPart values = columns.values_of(column);
+        const InputPart values = columns.values_of(*comm_, column);
         const InputTiles tiles(*comm_, values,
                                orders_of(*comm_, values, largest_array(*state_)).at(number));
         all.push_back(

@@ -204,7 +204,7 @@ Field<double> parts_row(const Subject& subject, const Identity& identity,
 
 /// Whether a store has the `StepParts` of each step.
 bool has_parts(const Identity& identity) {
-  return !identity.by_amplitudes && !identity.source_marks.value().steps.empty();
+  return !identity.by_amplitudes && identity.source_marks.value().strongest > 0;
 }
 
 }  // namespace
@@ -302,14 +302,15 @@ void keep_source_marks(const Subject& subject, const Signature& signature, Ident
       numbers.insert(numbers.end(), {sums.weighted[i].sum, sums.plain[i]});
     subject.checkpointer->keep(sums_row(sums.portion, numbers));
   }
-  if (marks.steps.empty()) return;
-  auto numbers = signature.source_tiles;
-  const StepProjections& of_steps = signature.like(identity).value();
-  const auto shots = shots_of(marks, of_steps.firings, signature.scales);
-  subject.checkpointer->keep(tiles_row(subject, numbers, shots.size()));
+  const auto& of_steps = signature.like(identity);
+  if (!marks.steps.empty()) {
+    auto numbers = signature.source_tiles;
+    const auto shots = shots_of(marks, of_steps.value().firings, signature.scales);
+    subject.checkpointer->keep(tiles_row(subject, numbers, shots.size()));
+  }
   if (!has_parts(identity)) return;
   std::vector<double> parts;
-  for (const StepParts& step : of_steps.parts)
+  for (const StepParts& step : of_steps.value().parts)
     parts.insert(parts.end(), step.sums.begin(), step.sums.end());
   subject.checkpointer->keep(parts_row(subject, identity, parts));
 }

@@ -566,19 +566,49 @@ bool StepChecks::is_sampled(std::size_t array) {
   return subject.comm->all_reduce(trial_->sample() == plain ? 0 : 1, MPI_MAX) > 0;
 }
 
+// A push on a few nodes is lost in the norm of a large grid. But an array that nothing reads leaves
+// all bits of the others as they were, unless the step does not repeat them.
 bool StepChecks::matters(std::size_t array) {
   if (findings_->shares[array] > 0 || (*state_)[array].constant) return true;
   if (findings_->outputs[array] != 0) return false;
-  const auto after = [&](double size) {
+  const auto others_after = [&](double size) {
     step_with_noise_in(array, size);
-    return state_->sketch();
+    auto digests = state_->digests();
+    digests[array] = 0;
+    return digests;
   };
-  const Sketch plain = after(0);
-  const Sketch change = after(1 + plain.norm(array)) - plain;
+  const comm::Communicator& comm = *trial_->subject().comm;
+  const auto plain_bits = others_after(0);
+  const Sketch plain = state_->sketch();
+  const double size = 1 + plain.norm(array);
+  const bool has_own_bits = others_after(size) == plain_bits;
+  const Sketch change = state_->sketch() - plain;
   for (std::size_t other = 0; other < state_->size(); ++other) {
     if (other != array && change.misfit(other) > kReplayShare) return true;
   }
+  if (!comm.all(has_own_bits) &&
+      (comm.all(others_after(0) == plain_bits) || moves_a_value(array, size)))
+    return true;
   findings_->outputs[array] = 1;
+  return false;
+}
+
+bool StepChecks::moves_a_value(std::size_t array, double size) {
+  constexpr double kOverTheScatter = 16;
+  const std::vector<double> largest = state_->largest();
+  const StateCopy plain = trial_->copy_state();
+  const auto apart_after = [&](double noise) {
+    step_with_noise_in(array, noise);
+    plain.add_to_state(-1);
+    return state_->largest();
+  };
+  const std::vector<double> scatter = apart_after(0);
+  const std::vector<double> apart = apart_after(size);
+  const double share = std::max(round_off_share(trial_->subject().precision), kReplayShare);
+  for (std::size_t other = 0; other < apart.size(); ++other) {
+    if (other != array && apart[other] > share * largest[other] + kOverTheScatter * scatter[other])
+      return true;
+  }
   return false;
 }
 

@@ -85,6 +85,9 @@ class StepChecks {
   void open_passed_stages();
   /// The typical step, from the gentle state with noise of this `size` in one array.
   void step_with_noise_in(std::size_t array, double size);
+  /// Whether that noise moves a value of another array by more than a repeated step does. The
+  /// arrays hold the result with no noise.
+  bool moves_a_value(std::size_t array, double size);
   /// With the start's constants.
   void load_probe(double amplitude);
   /// What the typical step does to the start.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -11,10 +12,11 @@
 namespace sbx::run {
 namespace {
 
+constexpr double kOverTheQuartile = 64;
+
 /// How far the loudest part may move, given the `changes` of the steadiest quarter of the parts.
 /// They count by their squares, since a faint one says nothing of a loud one's round-off.
-double round_off_of(const StepParts::Sums& changes, const StepParts::Sums& sizes) {
-  constexpr double kOverTheQuartile = 64;
+double round_off_of(std::span<const double> changes, std::span<const double> sizes) {
   std::vector<std::pair<double, double>> shares_and_squares;
   double left = 0;
   for (std::size_t part = 0; part < sizes.size(); ++part) {
@@ -43,8 +45,9 @@ void StepParts::add(State& state, std::size_t array, double size) {
       const std::int64_t row = node / grid[2];
       const std::uint64_t column = bits_at(row / grid[1] / kEdge, row % grid[1] / kEdge);
       for (std::int64_t z = node % grid[2]; const double value : line) {
-        sums[bits_at(column, z++ / kEdge) % kCount] +=
-            weight_of(bits_at(array, node++)) * value / size;
+        const std::uint64_t bits = bits_at(array, node);
+        sums[bits_at(column, z++ / kEdge) % kOfAKind] += weight_of(bits) * value / size;
+        sums[kOfAKind + bits_at(0, node++) % kOfAKind] += weight_of(scramble(bits)) * value / size;
         largest = std::max(largest, std::abs(value) / size);
       }
     };
@@ -61,9 +64,21 @@ bool StepParts::has_odd_part(const Sums& then, const Sums& peaks, double stronge
     changes[part] = std::abs(sums[part] - then[part]);
     sizes[part] = std::abs(then[part]);
   }
-  return std::ranges::max(changes) >
-         kOfFewCubes * std::max(largest, strongest) + round_off_of(changes, peaks) +
-             std::min(round_off_of(changes, sizes), 2 * kFloatShare * std::ranges::max(sizes));
+  const double node = std::max(largest, strongest);
+  const auto stands_out = [&](std::size_t first, double floor) {
+    const auto own = std::span(changes).subspan(first, kOfAKind);
+    const auto own_sizes = std::span(sizes).subspan(first, kOfAKind);
+    return std::ranges::max(own) > floor + std::min(round_off_of(own, own_sizes),
+                                                    2 * kFloatShare * std::ranges::max(own_sizes));
+  };
+  // Many nodes reach all parts of their kind, and a few have little round-off.
+  Sums of_nodes = changes;
+  std::ranges::sort(std::span(of_nodes).last(kOfAKind), {},
+                    [](double x) { return std::fmax(x, 0); });
+  return stands_out(0, kOfFewCubes * node + round_off_of(std::span(changes).first(kOfAKind),
+                                                         std::span(peaks).first(kOfAKind))) ||
+         stands_out(kOfAKind,
+                    kFloatShare * node + kOverTheQuartile * of_nodes[kOfAKind + kOfAKind / 4]);
 }
 
 }  // namespace sbx::run

@@ -98,6 +98,55 @@ def test_coordinates_may_round_otherwise_on_other_boxes(origin: int, first: str,
     """.replace("FIRST", first).replace("ORIGIN", str(origin)), tmp_path)
 
 
+# Each case has a steep feature that follows `float` coordinates, and a faint pulse beside it.
+@pytest.mark.parametrize("background", [
+    "0 * x", "np.cos(0.3 * z) * (y != 5)", "np.cos(0.3 * i)",
+    "(i + y + z + 40 * (i + y > 50)) / 99", "np.sin(3 * x) * np.cos(0.2 * y + 0.3 * z)"])
+def test_round_off_and_a_moved_pulse_are_told_apart_on_other_boxes(background: str,
+                                                                   tmp_path: Path) -> None:
+    check(GRID.replace("SHAPE", "64, 32, 32") + """
+    def solve(run, rows, where, last, place, width):
+        i, y, z = np.indices(where[1][1], "f4")
+        x = np.float32(50 + rows.start * 0.1) + i * np.float32(0.1)
+        i += rows.start
+        steep = np.exp(-((x - 54.05)**2 + ((y - 9)**2 + (z - 9)**2) / 100) / 0.07**2)
+        pulse = 1.2e-4 * np.exp(-((i - 20)**2 + (y - 5)**2 + (z - place)**2) / (2 * width**2))
+        p = (BACKGROUND + steep + pulse).astype("f4")
+        run.protect_field("p", p, *where)
+        run.no_inputs()
+        run.no_test_steps()
+        run.solve(lambda n: np.add(p, 1, out=p), last_step=last)
+    for width in 0.1, 1, 3, 12:
+        folder = f"out{width}"
+        assert not start(solve, folder, 2, 8, width)
+        for ranks in 2, 1:
+            assert "another state" in start(solve, folder, 3, 24, width, ranks=ranks), folder
+        assert not start(solve, folder, 3, 8, width, ranks=1), folder
+        assert not start(solve, folder, 4, 8, width), folder
+    """.replace("BACKGROUND", background), tmp_path)
+
+
+def test_so_they_are_along_each_axis_and_on_boxes_of_one_plane(tmp_path: Path) -> None:
+    check(GRID.replace("SHAPE", "16, 16, 16") + """
+    def solve(run, rows, where, last, axis, cut, place):
+        origin, extent = [0, 0, 0], list(grid)
+        origin[axis], extent[axis] = (cut, 16 - cut) if comm.rank else (0, cut)
+        x = [np.float32(57.3 + first * 0.1) + np.float32(0.1) * i
+             for first, i in zip(origin, np.indices(extent, "f4"))]
+        steep = np.exp(-((x[axis] - 58.75) / 0.07)**2)
+        pulse = 1e-4 * ((x[0] < 57.35) & (x[1] < 57.35) & (abs(x[2] - place) < 0.05))
+        p = np.pad(steep + pulse, 1)
+        run.protect_field("p", p, grid, (origin, extent), halo=(1, 1, 1))
+        run.no_stale_ghosts()
+        run.no_inputs()
+        run.no_test_steps()
+        run.solve(lambda n: np.add(p, 1, out=p), last_step=last)
+    for axis in range(3):
+        assert not start(solve, f"out{axis}", 2, axis, 1, 57.5)
+        assert "another state" in start(solve, f"out{axis}", 3, axis, 15, 57.6)
+        assert not start(solve, f"out{axis}", 3, axis, 15, 57.5)""", tmp_path)
+
+
 @pytest.mark.parametrize("layout", ["model[rows]", "model", "model[rows].view('V4')",
                                     "np.pad(model[rows], 1)"])
 def test_a_cell_of_a_large_input_shows(layout: str, tmp_path: Path) -> None:
@@ -159,10 +208,15 @@ def test_so_do_the_floats_of_a_struct_that_has_doubles(tmp_path: Path) -> None:
         run.solve(lambda n: None, last_step=last)
     named = dict(checkpoint_fingerprint="shot")
     for layout, count, factor in (("f8,f4,f4", 1, 1.1), ("f8,f4,f4", 200, 1.001),
-                                  ("f8,f4,f4,f8,f8", 3, 2), ("f8,f4,f4,f8,f8", 600_000, 1.01)):
+                                  ("f8,f4,f4,f8,f8", 3, 2), ("f8,f4,f4,f8,f8", 600_000, 1.01),
+                                  ("f8,f4,f4,f8", 5, 2), ("f8,f4,f4,f8", 12, 1.0001),
+                                  ("f8,f4,f4" + 22 * ",f8", 40, 1.001),
+                                  ("f8,f4,f4,f8", 640, 1.001), ("f8,f4,f4,f8", 500_000, 1.001)):
         cells, folder = np.zeros(count, layout), f"{count}"
         for number, name in enumerate(cells.dtype.names):
             cells[name] = np.linspace(1500, 4000, count) / (7.7 + number)  # No tame low half.
+        if count == 640:
+            cells["f0"] = 0.1 * np.arange(count)  # But these repeat.
         assert not start(solve, folder, 1, cells, **named)
         edited = cells.copy()
         edited["f1"][count // 2] *= factor
@@ -235,7 +289,8 @@ def test_a_faint_source_among_many_shows(form: str, tmp_path: Path) -> None:
           tmp_path, form)
 
 
-def test_a_faint_source_shows_among_too_few_to_be_wide(tmp_path: Path) -> None:
+@pytest.mark.parametrize("form", ["advance", "step"])
+def test_a_faint_source_shows_among_too_few_to_be_wide(form: str, tmp_path: Path) -> None:
     check(SOURCES.replace("64, 64, 64", "4, 64, 64") + """
     nodes, onsets, ones = 2 * nodes[:300], np.arange(300) // 30, ones[:300]
     gains = changed(ones, 159, 3e-5)
@@ -245,7 +300,20 @@ def test_a_faint_source_shows_among_too_few_to_be_wide(tmp_path: Path) -> None:
         assert "has moved" in said and "at step 5 " in said, said
     for last, ranks in (13, 2), (14, 1):
         assert not start(solve, "out", last, nodes, rounded(ones), rounded(gains), onsets,
-                         ranks=ranks)""", tmp_path)
+                         ranks=ranks)""", tmp_path, form)
+
+
+def test_a_faint_source_of_a_step_shows_wherever_it_moves(tmp_path: Path) -> None:
+    check(SOURCES.replace("64, 64, 64", "2, 64, 64").replace("steps=4000", "steps=9") + """
+    for count in 3, 40:
+        some, folder = (7 * nodes[:count], ones[:count]), f"out{count}"
+        gains = changed(ones[:count], 1, 4e-5)
+        assert not start(solve, folder, 6, *some, gains, 0 * some[0])
+        for place in range(1, 7):
+            moved = changed(some[0], 1, place)
+            assert "at step 0" in start(solve, folder, 7, moved, some[1], gains, 0 * moved), place
+        assert not start(solve, folder, 7, *some, rounded(gains) * (1 + 3e-6), 0 * some[0])""",
+          tmp_path, "step")
 
 
 def test_sources_that_begin_in_turn_take_few_test_steps(tmp_path: Path) -> None:

@@ -264,7 +264,7 @@ def _check_no_file_is_left(trial: Trial, last: Event) -> None:
     files = files_of(stores)
     manifest = Manifest(files[f"{last['checkpoint']}.manifest"][0].read_bytes())
     given_up = [piece.name for piece in _pieces(manifest, files) if piece.item not in OF_THE_PROBLEM
-                and not piece.item.startswith(b"sbx.identity.input.")
+                and not piece.item.startswith((b"sbx.identity.input.", b"sbx.identity.start."))
                 and SetId.of(piece.name).step <= trial.steps_given_up]
     trial.verdict.require(not given_up, "strays", f"a pass that was given up kept {given_up[:3]}")
     # The parent may need kept arrays that have been replaced since.

@@ -1,0 +1,6 @@
+add_library(work_counter MODULE counter.cpp)
+set_target_properties(work_counter PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+target_link_libraries(work_counter PRIVATE ${CMAKE_DL_LIBS})
+if(NOT SBX_SANITIZE)
+  sbx_pytest(test_growth.py)
+endif()

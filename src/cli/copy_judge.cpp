@@ -23,7 +23,8 @@ CopyJudge::CopyJudge(const Catalog& catalog, const Catalog::Checkpoint& checkpoi
       manifest_(&checkpoint.manifest.value()),
       logged_(&logged),
       quotas_(*manifest_, cover_of(checkpoint, logged),
-              std::ssize(manifest_->machines) >= checkpoint::kLargeFrom) {}
+              std::ssize(manifest_->machines) >= checkpoint::kLargeFrom,
+              catalog.machine_count().value_or(0)) {}
 
 int CopyJudge::wanted(const checkpoint::PieceSet& set) const {
   const checkpoint::Quota quota = quotas_.of(set);

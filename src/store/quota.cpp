@@ -16,11 +16,12 @@ int copies_of_kept_sets(const Manifest& manifest) {
 
 }  // namespace
 
-Quotas::Quotas(const Manifest& manifest, Cover cover, bool may_be_large)
+Quotas::Quotas(const Manifest& manifest, Cover cover, bool may_be_large, std::size_t machines)
     : manifest_(&manifest),
       cover_(cover),
       is_large_(manifest.saves > 0 ||
-                (may_be_large && copies_of_kept_sets(manifest) >= kGroupSize)) {}
+                (may_be_large && copies_of_kept_sets(manifest) >= kGroupSize)),
+      machines_(std::max(machines, manifest.machines.size())) {}
 
 Quota Quotas::of(const PieceSet& set) const {
   if (set.is_of_series()) return of(*manifest_->series_named(set.items[0].name));
@@ -28,7 +29,7 @@ Quota Quotas::of(const PieceSet& set) const {
   int wanted = set.id == manifest_->state().id ? saved : with_extra(saved);
   if (set.id != manifest_->state().id) wanted = std::max(wanted, copies_once_mended(set));
   if (set.id == manifest_->state().id && cover_ == Cover::nothing) {
-    if (outlives_two(saved, manifest_->machines.size())) wanted = saved + 1;
+    if (outlives_two(saved, machines_)) wanted = saved + 1;
     if (is_large_) wanted = std::max({saved, kGroupSize, copies_of_kept_sets(*manifest_)});
   }
   return {wanted, manifest_->least_copies_of(set)};

@@ -47,7 +47,8 @@ enum class Cover : std::uint8_t {
 class Quotas {
  public:
   /// Releases before 0.8 did not record that a job was large. Its kept sets tell, if it `may_be`.
-  Quotas(const Manifest& manifest, Cover cover, bool may_be_large);
+  /// There may now be more `machines` than it was saved on.
+  Quotas(const Manifest& manifest, Cover cover, bool may_be_large, std::size_t machines);
 
   bool is_large() const { return is_large_; }
   Quota of(const PieceSet& set) const;
@@ -62,6 +63,7 @@ class Quotas {
   const Manifest* manifest_;
   Cover cover_;
   bool is_large_;
+  std::size_t machines_;
 };
 
 }  // namespace sbx::checkpoint

@@ -101,6 +101,16 @@ def test_a_stopped_wave_model_keeps_its_code(tmp_path: Path, attempt: int) -> No
         assert job.wait() == 75
 
 
+@pytest.mark.skipif("mpich" not in MPIEXEC, reason="it is about MPICH")
+def test_a_rank_that_a_stop_kills_does_not_give_0(tmp_path: Path) -> None:
+    """The run file is a pipe, so the signal comes before the first run."""
+    os.mkfifo(run_file := tmp_path / "run.toml")
+    with subprocess.Popen([MPIEXEC, "-n", "2", BUILD / "bin/sbx-wave", "--out", tmp_path,
+                           run_file], env=os.environ | MPI_ENVIRONMENT) as job, open(run_file, "w"):
+        job.terminate()
+        assert job.wait() == 70
+
+
 @pytest.mark.parametrize("is_blocked, code", [(False, 75), (True, 70)])
 @pytest.mark.parametrize("archives", ["archives", ""])
 def test_a_programs_own_abort_waits_for_the_test(tmp_path: Path, is_blocked: bool,

@@ -196,7 +196,7 @@ Placement OtherRuns::ring_of(Opened& other) const {
 }
 
 Quotas OtherRuns::quotas_of(const Opened& other) const {
-  return {other.manifest, other.cover, cluster_->settings().is_large};
+  return {other.manifest, other.cover, cluster_->settings().is_large, cluster_->names().size()};
 }
 
 Quota OtherRuns::affordable(const Opened& other, Quota quota) {

@@ -2,10 +2,30 @@
 
 #include <algorithm>
 #include <cmath>
-
-#include "physics/tails.hpp"
+#include <map>
 
 namespace wave {
+namespace {
+
+/// The sections along one axis. They depend on a source's place in its cell, and not on the cell.
+class Sections {
+ public:
+  const TailSection& of(const Problem& problem, const Source& source, double speed_m_per_s,
+                        int axis) {
+    constexpr std::size_t kMostKept = 4096;
+    if (kept_.size() == kMostKept) kept_.clear();
+    const auto& shift = source.point.shift;
+    const auto [found, is_new] = kept_.try_emplace(
+        {shift[(axis + 1) % 3], shift[(axis + 2) % 3], source.peak_hz, speed_m_per_s});
+    if (is_new) found->second = tail_section(problem, source, speed_m_per_s, axis);
+    return found->second;
+  }
+
+ private:
+  std::map<std::array<double, 4>, TailSection> kept_;
+};
+
+}  // namespace
 
 TailLines::TailLines(const Problem& problem, const Box& box, std::span<const double> c2_dt2,
                      double least_force)
@@ -17,12 +37,14 @@ TailLines::TailLines(const Problem& problem, const Box& box, std::span<const dou
                     (kMostGain * static_cast<double>(c2_dt2.size()));
   crossings_[0].resize(box.extent[1]);
   crossings_[1].resize(box.extent[0]);
+  columns_.resize(box.extent[0] * box.extent[1]);
   for (int axis = 0; axis < 3; ++axis) {
     const auto period = problem.period(axis);
     const auto far = far_coupling(period);
     for (auto d = -period; d < period; ++d) coupling_[axis].push_back(far[std::abs(d) % period]);
     // By all that a section depends on.
     std::map<std::array<double, 3>, std::size_t> profile_of;
+    Sections sections;
     for (std::size_t number = 0; number < problem.sources.size(); ++number) {
       const Source& source = problem.sources[number];
       if (!tail_reaches(problem, source.point, box, axis)) continue;
@@ -30,7 +52,10 @@ TailLines::TailLines(const Problem& problem, const Box& box, std::span<const dou
       const auto [found, is_new] =
           profile_of.try_emplace({source.point.cells((axis + 1) % 3),
                                   source.point.cells((axis + 2) % 3), source.peak_hz / speed});
-      if (is_new) found->second = add_section(problem, source, speed, axis);
+      if (is_new) {
+        found->second =
+            add_section(problem, source.point, sections.of(problem, source, speed, axis), axis);
+      }
       const double scale = 1 / (problem.cell_volume() * speed * speed);
       for (const auto& [node, weight] : taps(problem, source.point, axis))
         origins_[axis].push_back({number, found->second, {node, scale * weight}});
@@ -38,15 +63,15 @@ TailLines::TailLines(const Problem& problem, const Box& box, std::span<const dou
   }
 }
 
-std::size_t TailLines::add_section(const Problem& problem, const Source& source,
-                                   double speed_m_per_s, int axis) {
+std::size_t TailLines::add_section(const Problem& problem, const Point& point,
+                                   const TailSection& section, int axis) {
   const auto profile = profiles_.size();
   profiles_.resize(profile + box_.extent[axis]);
-  for_each_tail_line(problem, source, speed_m_per_s, box_, axis, [&](Index3 node, double weight) {
+  for_each_tail_line(problem, point, section, box_, axis, [&](Index3 node, double weight) {
     for (int each = 0; each < 3; ++each) node[each] -= box_.origin[each];
     const Crossing crossing{profile, node[2], weight};
     if (axis == 2) {
-      columns_.emplace(node[0] * box_.extent[1] + node[1], crossing);
+      columns_[node[0] * box_.extent[1] + node[1]].push_back(crossing);
     } else {
       crossings_[axis][node[1 - axis]].push_back(crossing);
     }

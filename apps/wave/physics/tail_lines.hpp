@@ -4,12 +4,12 @@
 
 #include <array>
 #include <cstdint>
-#include <map>
 #include <numeric>
 #include <span>
 #include <vector>
 
 #include "physics/stencil.hpp"
+#include "physics/tails.hpp"
 #include "problem.hpp"
 
 namespace wave {
@@ -46,9 +46,9 @@ class TailLines {
         }
         total += sum;
       }
-      for (auto [column, end] = columns_.equal_range(line); column != end; ++column) {
-        const double* profile = profiles_.data() + column->second.profile;
-        const double weight = column->second.weight;
+      for (const Crossing& column : columns_[line]) {
+        const double* profile = profiles_.data() + column.profile;
+        const double weight = column.weight;
         for (std::int64_t z = 0; z < depth; ++z) visit(start + z, weight * profile[z]);
         total += weight * std::transform_reduce(profile, profile + depth, field + start, 0.0);
       }
@@ -72,7 +72,7 @@ class TailLines {
   };
 
   /// Returns where the new section's profile begins.
-  std::size_t add_section(const Problem& problem, const Source& source, double speed_m_per_s,
+  std::size_t add_section(const Problem& problem, const Point& point, const TailSection& section,
                           int axis);
 
   Box box_{};
@@ -88,7 +88,7 @@ class TailLines {
   /// The lines along x by their y, and those along y by their x.
   std::array<std::vector<std::vector<Crossing>>, 2> crossings_;
   /// The lines along z, by their number in the box.
-  std::multimap<std::int64_t, Crossing> columns_;
+  std::vector<std::vector<Crossing>> columns_;
 };
 
 }  // namespace wave

@@ -129,18 +129,17 @@ bool tail_reaches(const Problem& problem, const Point& source, const Box& box, i
   return problem.grid[axis] > 1 && is_within_reach(problem.grid, bundle, box);
 }
 
-void for_each_tail_line(const Problem& problem, const Source& source, double speed_m_per_s,
+void for_each_tail_line(const Problem& problem, const Point& point, const TailSection& section,
                         const Box& box, int axis,
                         const std::function<void(Index3, double)>& visit) {
-  const Point& point = source.point;
-  const auto field = tail_section(problem, source, speed_m_per_s, axis);
   const int first = (axis + 1) % 3;
   const int second = (axis + 2) % 3;
   for (int i = 0; i < kStencilWidth; ++i) {
     for (int j = 0; j < kStencilWidth; ++j) {
+      if (section[i][j] == 0) continue;
       const Tap a = folded(problem, point.node[first] + i - kStencilRadius, first);
       const Tap b = folded(problem, point.node[second] + j - kStencilRadius, second);
-      const double weight = a.weight * b.weight * field[i][j];
+      const double weight = a.weight * b.weight * section[i][j];
       Index3 node = box.origin;
       node[first] = a.node;
       node[second] = b.node;
@@ -154,7 +153,8 @@ void for_each_tail_tap(const Problem& problem, const Source& source, double spee
   for (int axis = 0; axis < 3; ++axis) {
     if (!tail_reaches(problem, source.point, box, axis)) continue;
     const auto line = along(problem, source.point, box, axis);
-    for_each_tail_line(problem, source, speed_m_per_s, box, axis, [&](Index3 node, double weight) {
+    const auto section = tail_section(problem, source, speed_m_per_s, axis);
+    for_each_tail_line(problem, source.point, section, box, axis, [&](Index3 node, double weight) {
       for (const double value : line) {
         if (value != 0) visit(offset_in(box, node), weight * value);
         ++node[axis];

@@ -37,7 +37,7 @@ bool tail_reaches(const Problem& problem, const Point& source, const Box& box, i
 
 /// Calls `visit(node, weight)` for each of those lines that does, with its first node in `box` and
 /// its weight in the section.
-void for_each_tail_line(const Problem& problem, const Source& source, double speed_m_per_s,
+void for_each_tail_line(const Problem& problem, const Point& point, const TailSection& section,
                         const Box& box, int axis, const std::function<void(Index3, double)>& visit);
 
 /// Calls `visit(offset, weight)` for the forces that lie in `box`, in the same order on any boxes.

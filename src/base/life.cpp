@@ -56,14 +56,15 @@ void enter(Thread& thread, const WorkScope::Frame& frame) {
   thread.stretch->number.store(is_own ? ++thread.stretches : 0, kRelaxed);
 }
 
-bool has_computed(Stretch& stretch, std::int64_t look) {
+/// The CPU time that a long call has used since the last look, if it is still in the same stretch.
+std::chrono::nanoseconds computing_of(Stretch& stretch, std::int64_t look) {
   timespec time{};
-  if (stretch.number == 0 || clock_gettime(stretch.cpu_clock, &time) != 0) return false;
+  if (stretch.number == 0 || clock_gettime(stretch.cpu_clock, &time) != 0) return {};
   const auto cpu = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
   const auto used = cpu - std::exchange(stretch.seen_cpu, cpu);
   const std::int64_t number = stretch.number;
-  return std::exchange(stretch.seen_number, number) == number && number != 0 &&
-         look >= stretch.long_from && used >= kLeastComputing;
+  const bool is_same = std::exchange(stretch.seen_number, number) == number && number != 0;
+  return is_same && look >= stretch.long_from ? used : std::chrono::nanoseconds{};
 }
 
 }  // namespace
@@ -102,12 +103,13 @@ void give_sign_of_life() {
   if (!has_sign.load(kRelaxed)) has_sign.store(true, kRelaxed);
 }
 
-bool look_for_life() {
+bool look_for_life(const std::function<bool()>& has_read) {
   const std::int64_t look = ++looks;
-  bool has_got_on = has_sign.exchange(false);
+  std::chrono::nanoseconds most{};
   for (Stretch* stretch = all_stretches; stretch != nullptr; stretch = stretch->of_next_thread)
-    has_got_on |= has_computed(*stretch, look);
-  return has_got_on;
+    most = std::max(most, computing_of(*stretch, look));
+  return has_sign.exchange(false) || most >= kLeastComputing ||
+         (most.count() > 0 && has_read && has_read());
 }
 
 }  // namespace sbx

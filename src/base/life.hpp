@@ -67,6 +67,7 @@ SBX_EXPORT void give_sign_of_life();
 
 inline constexpr std::chrono::milliseconds kBetweenLooksForLife{100};
 /// Whether sbx's work has got on since the last look, on any thread. Only one thread may look.
-SBX_EXPORT bool look_for_life();
+/// `has_read` decides for a long call that has run only a little, as one in a library's slow reads.
+SBX_EXPORT bool look_for_life(const std::function<bool()>& has_read = {});
 
 }  // namespace sbx

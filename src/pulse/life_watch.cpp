@@ -1,5 +1,7 @@
 #include "pulse/life_watch.hpp"
 
+#include <fstream>
+#include <string>
 #include <utility>
 
 #include "base/life.hpp"
@@ -10,9 +12,19 @@ LifeWatch::LifeWatch(std::chrono::duration<double> period, std::function<void()>
     : looks_in_period_(static_cast<std::int64_t>(period / kBetweenLooksForLife)),
       tell_(period.count() > 0 ? std::move(tell) : nullptr) {}
 
+bool LifeWatch::has_read() {
+  // Far more than this call's own read.
+  constexpr std::int64_t kLeastBytes = 2048;
+  std::string name;
+  std::int64_t bytes = 0;
+  std::ifstream("/proc/self/io") >> name >> bytes;
+  return bytes - std::exchange(bytes_read_, bytes) >= kLeastBytes;
+}
+
 // The supervisor sees the steps on its own host, so they need no word.
 void LifeWatch::look(Page& page, bool is_seen) {
-  if (look_for_life()) {
+  // A launcher counts the reads on its own host, and would take those of `has_read` for work.
+  if (look_for_life([&] { return !is_seen && has_read(); })) {
     ++page.own_beats;
     ++page.beats;
   }

@@ -18,8 +18,12 @@ class LifeWatch {
   void look(Page& page, bool is_seen);
 
  private:
+  /// Whether the process has read from files since the last call.
+  bool has_read();
+
   std::int64_t looks_in_period_;
   std::function<void()> tell_;
+  std::int64_t bytes_read_ = 0;
   std::int64_t beats_ = 0;
   std::int64_t step_ = 0;
   std::int64_t quiet_looks_ = 0;  ///< Since the last step or word.

@@ -2,6 +2,7 @@
 import subprocess
 from pathlib import Path
 
+import h5py
 import numpy as np
 import pytest
 
@@ -54,11 +55,13 @@ def launcher(name: str, folder: Path) -> list[object]:
     return ["supervise", *TIMEOUT, "--", *MPIRUN, "sh", "-c", ELSEWHERE, "sh"]
 
 
-def wave_on_slow_disk(name: str, folder: Path, step: int,
-                      bytes_per_s: float) -> "subprocess.CompletedProcess[str]":
+def wave_on_slow_disk(name: str, folder: Path, path: str, bytes_per_s: float,
+                      model: str = "model.npy") -> "subprocess.CompletedProcess[str]":
     subprocess.run(["cc", "-shared", "-fPIC", "-o", folder / "slow.so", "-x", "c", "-"],
                    input=SLOW_DISK, text=True, check=True)
     np.save(folder / "model.npy", np.full(GRID, 2000, np.float32))
+    with h5py.File(folder / "model.h5", "w") as file:
+        file.create_dataset("vp", data=np.load(folder / "model.npy"), chunks=(2, 32, 32))
     (folder / "run.toml").write_text(f"""
         grid = {GRID}
         spacing_m = [20.0, 20.0, 20.0]
@@ -67,27 +70,32 @@ def wave_on_slow_disk(name: str, folder: Path, step: int,
         checkpoint_copies = 1
         compress = "off"
         layout = "slabs"
-        model = {{ file = "model.npy" }}
+        model = {{ file = "{model}" }}
         sources = [{{ position_m = [99.0, 99.0, 99.0], peak_hz = 10, delay_s = 0, amplitude = 1 }}]
         receivers_m = [[200.0, 200.0, 200.0]]
         snapshot_every_steps = 2
         snapshot_file_limit_gb = 1e-6
         """)
     return sbx(*launcher(name, folder), "env", f"LD_PRELOAD={folder}/slow.so",
-               f"SLOW_PATH=state_{step}", f"SLOW_BYTES_PER_S={bytes_per_s}", BUILD / "bin/sbx-wave",
+               f"SLOW_PATH={path}", f"SLOW_BYTES_PER_S={bytes_per_s}", BUILD / "bin/sbx-wave",
                folder / "run.toml", "--out", folder / "out")
 
 
 @pytest.mark.parametrize("name", ["node", "supervise"])
 def test_a_snapshot_on_a_slow_disk_is_no_stall(tmp_path: Path, name: str) -> None:
-    result = wave_on_slow_disk(name, tmp_path, 2, 2 * BOX_BYTES / 7)
+    result = wave_on_slow_disk(name, tmp_path, "state_2", 2 * BOX_BYTES / 7)
+    assert result.returncode == 0 and "no progress" not in result.stderr
+
+
+def test_a_model_that_a_library_reads_slowly_on_another_host_is_no_stall(tmp_path: Path) -> None:
+    result = wave_on_slow_disk("supervise", tmp_path, "model.h5", BOX_BYTES / 9, "model.h5")
     assert result.returncode == 0 and "no progress" not in result.stderr
 
 
 @pytest.mark.parametrize(("name", "step"), [("node", 4), ("supervise", 2)])
 def test_a_hung_disk_is_a_stall(tmp_path: Path, name: str, step: int) -> None:
     """The last snapshot is written once the run has finished."""
-    result = wave_on_slow_disk(name, tmp_path, step, 1e-3)
+    result = wave_on_slow_disk(name, tmp_path, f"state_{step}", 1e-3)
     assert result.returncode == 70 and "no progress" in result.stderr
 
 

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <limits>
 #include <numbers>
+#include <numeric>
 #include <vector>
 
 #include "sbx/error.hpp"
@@ -47,6 +48,33 @@ TEST(Samples, EachIsTakenOnceAndExactly) {
             (std::vector<Sample>{{7, 10, 0.5}, {7, 11, 2}, {7, 12, 0.1}}));
   EXPECT_EQ(samples_in(samples.pack({}, {11, 12})), (std::vector<Sample>{{7, 11, 2}, {2, 11, 3}}));
   EXPECT_EQ(samples.totals()[7].squares, 4.26);
+}
+
+TEST(Samples, AreDealtToTheirOwnersInFewParts) {
+  constexpr std::int64_t kReceivers = 6000;
+  constexpr std::int64_t kSteps = 300;
+  std::vector<std::int64_t> receivers(kReceivers);
+  std::iota(receivers.begin(), receivers.end(), 0);
+  std::vector<int> owners;
+  for (const auto receiver : receivers) owners.push_back(static_cast<int>(receiver % 3));
+  Samples samples(receivers);
+  for (std::int64_t step = 0; step < kSteps; ++step) {
+    std::vector<double> row(kReceivers);
+    std::iota(row.begin(), row.end(), static_cast<double>(step * kReceivers));
+    samples.add_row(step, row);
+  }
+  std::vector<int> arrivals(kReceivers * kSteps);
+  int parts = 0;
+  samples.deal(owners, 1, [&](int owner, const std::vector<std::byte>& part) {
+    ++parts;
+    EXPECT_LT(part.size(), 2 << 20);
+    for (const auto& [receiver, step, value] : samples_in(part)) {
+      ASSERT_TRUE(owner == receiver % 3 && value == step * kReceivers + receiver);
+      ++arrivals[step * kReceivers + receiver];
+    }
+  });
+  for (std::size_t i = 0; i < arrivals.size(); ++i) ASSERT_EQ(arrivals[i], i % 3 == 1 ? 0 : 1);
+  EXPECT_LE(parts, 6);
 }
 
 TEST(Samples, BytesThatAreCutShortAreRefused) {

@@ -70,7 +70,7 @@ def wave_on_slow_disk(name: str, folder: Path, path: str, bytes_per_s: float,
         checkpoint_copies = 1
         compress = "off"
         layout = "slabs"
-        model = {{ file = "{model}" }}
+        model = {{ file = "{model}", z_starts_at = "top" }}
         sources = [{{ position_m = [99.0, 99.0, 99.0], peak_hz = 10, delay_s = 0, amplitude = 1 }}]
         receivers_m = [[200.0, 200.0, 200.0]]
         snapshot_every_steps = 2

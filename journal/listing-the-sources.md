@@ -33,8 +33,8 @@ A user's resume, a finished run, and a run whose sources may come from another r
 What has changed is when a refusal comes. An edit of a few stored steps is refused at the end, and one rank's edit of a later step just before that step.
 A body may change what `sources` gives for past steps, so [a new start judges a late difference](bugs/muted-source-and-the-last-list.md).
 
-Among the steps I force no such start, since it would lose what the body has set. There the run is refused only if a step to come and a restored one both differ, while the sample does not. Otherwise it goes on, the store drops its sums from the first step that differs, and the new start comes at the end.
-So a body that rewrites both a step to come and an unsampled past one is now refused after a restart. Any later restart would have lost its change.
+Among the steps such a start would lose what the body has set. So [it is forced](bugs/muted-source-and-an-edit-to-come.md) only if a step to come and a restored one both differ, while the sample does not. Otherwise the run goes on, the store drops its sums from the first step that differs, and the new start comes at the end.
+A body that rewrites both a step to come and an unsampled past one is refused after a restart. Any later restart would have lost its change.
 
 ## What it gains
 

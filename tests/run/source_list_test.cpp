@@ -160,12 +160,18 @@ TEST_F(SourceList, ALaterStepTakesNewAmplitudesOnlyIfAllStoredOnesAreTheSame) {
     const auto edit = [=](std::int64_t n, auto& amplitudes) {
       if (n == 1700 || (edits_stored_step && n == 777)) amplitudes[0] += 0.01;
     };
+    if (edits_stored_step) {
+      Spring first(next_start());
+      first.edit = edit;
+      EXPECT_THAT(first.run_to(kSteps), HasSubstr("The next start will tell"));
+      EXPECT_LE(first.last_output, 1700);
+    }
     Spring spring(next_start());
     spring.edit = edit;
     const std::string failure = spring.run_to(kSteps);
     if (edits_stored_step) {
       EXPECT_THAT(failure, HasSubstr("not these at step 777"));
-      EXPECT_LE(spring.last_output, 1700);
+      EXPECT_EQ(spring.first_step, -1);
       continue;
     }
     EXPECT_EQ(failure, "");
@@ -173,6 +179,37 @@ TEST_F(SourceList, ALaterStepTakesNewAmplitudesOnlyIfAllStoredOnesAreTheSame) {
     whole.edit = edit;
     whole.solve();
     EXPECT_TRUE((spring.u == whole.u).min());
+  }
+}
+
+/// The body changes step 777 once it is past. No sample has that, so only a new start can tell it
+/// from an edit. Step 1803 has been edited, or else the body changes that too.
+std::string finish_with_changed_past(Spring& spring, bool is_later_step_edited) {
+  spring.edit = [&spring, is_later_step_edited](std::int64_t n, auto& amplitudes) {
+    const bool has_changed = spring.first_step < 1300 && spring.last_output > 1300;
+    if (n == 777 && has_changed) amplitudes[0] += 0.01;
+    if (n == 1803 && (has_changed || is_later_step_edited)) amplitudes[0] += 0.01;
+  };
+  return spring.run_to(kSteps);
+}
+
+TEST_F(SourceList, ALaterStepTakesNewAmplitudesThoughTheBodyHasChangedAPastOne) {
+  {
+    Spring spring(next_start());
+    EXPECT_THAT(finish_with_changed_past(spring, true), HasSubstr("The next start will tell"));
+  }
+  Spring spring(next_start());
+  EXPECT_EQ(finish_with_changed_past(spring, true), "");
+  EXPECT_GT(spring.first_step, 1780);
+  Spring whole(exact_for(kSteps));
+  EXPECT_EQ(finish_with_changed_past(whole, true), "");
+  EXPECT_TRUE((spring.u == whole.u).min());
+}
+
+TEST_F(SourceList, TheStartThatJudgesDoesNotDropTheBodysChangeOfALaterStep) {
+  for (const char* words : {"The next start will tell", "other amplitudes for the steps to come"}) {
+    Spring spring(next_start());
+    EXPECT_THAT(finish_with_changed_past(spring, false), HasSubstr(words));
   }
 }
 

@@ -9,8 +9,8 @@ In scaled cases, 0 of 6 restarts ended their restore with 16 snapshots, and 0 of
 
 | Who | Waits for |
 | --- | --- |
-| A start | The state's copies, and the second copy of any other piece. With racks, that one must lie in another rack |
-| A save | The same. It makes the other copies too if they are no more than it gives one machine of its own, or 1 MB |
+| A start | The state's copies, and the second copy of any other piece. With racks, that one must lie in another rack. It makes the other copies too if they are no more than a save gives one machine, or 1 MB |
+| A save | The same |
 | A stop | Its own run's copies and their reading, unless the archive has the checkpoint. Other runs get the time of a save, or 2 s |
 | A run's end | Its own copies, and the other runs'. A stop ends that wait, with 75. A run that took no step gives them 2 s, and leaves the rest to a later run or to `MPI_Finalize` |
 
@@ -20,7 +20,7 @@ The test of the finished runs' archives has moved behind the steps too.
 
 ## What it costs
 
-**A lost machine now counts until its copies have been made again,** where it counted until the restart. For a small run that is still the first save. With 400 s of snapshots, two more losses among the right machines within that time take a kept array, or three in a large job.
+**A lost machine now counts until its copies have been made again,** where it counted until the restart. For a small run that is still the restart. With 400 s of snapshots, two more losses among the right machines within that time take a kept array, or three in a large job.
 A machine can hold half as much again of a set as is its part. A checkpoint that is saved meanwhile lists fewer holders, so `Quotas` goes by a kept set's fullest piece.
 
 ## Why it detects no less
@@ -63,6 +63,6 @@ The same two cases, as network namespaces on one busy host, in turns. Nothing wa
 
 ## What is left
 
-- A finished shot that the program opens again is loaded, read and mended in full before the program goes on. A program that then ends without `MPI_Finalize` may leave other runs' copies to the next job.
+- A finished shot that the program opens again is loaded, read and mended in full before the program goes on. A program that then ends without `MPI_Finalize` may leave other runs' copies to the next job, with 75.
 - A start still fetches each part's list, and every file's name, to rank 0.
 - On disks with room for under six states, a later job takes a set that was saved while it lacked copies for one that has shed them, and leaves it with two.

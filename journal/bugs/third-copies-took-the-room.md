@@ -1,7 +1,16 @@
-# Third copies take the room of second ones
+# Third copies took the room of second ones
 
-**Found** by a model tester: `third_copies_take_the_room_of_second_ones`, in 7 of 7 runs. 42026222 loses the shot too. **It is open, and no fix has been tried.**
+**Found** by a model tester: `third_copies_take_the_room_of_second_ones`, in 7 of 7 runs. 0.7 loses the shot too.
 
-**How it shows.** A job mends a finished shot behind its steps, on slow disks that are nearly full. It gives 75 with eight large third copies, while other pieces of the result have one copy. One more lost machine takes the shot.
+**How it showed.** A job mended a finished shot behind its steps, on slow disks that were nearly full. It gave 75 with eight large third copies, while other pieces of the result had one copy. One more lost machine took the shot.
 
-**Cause,** only by reading. `OtherRuns::copy_pieces` drops a piece whose copy has failed, and later waves spend the room that is freed on third copies.
+**Causes.** The first guess, that `copy_pieces` dropped a piece whose copy had failed, was one of four.
+
+- A wave mixed second and third copies, if the links of the former were busy.
+- A piece that found no room was never tried again, though a save had freed some. Nor did any run give up an extra copy for it.
+- A save that lacked room undid the whole of a repair, and the repair then began again at once, with third copies.
+- The run's own kept arrays never gave up theirs.
+
+**Fix.** See [who gets the room](../who-gets-the-room.md).
+
+**Test.** `Behind.NoPieceLacksASecondCopyForWhichThereIsRoom`, on 32 seeded sets of disks.

@@ -10,13 +10,15 @@
 
 namespace sbx::checkpoint {
 
+/// What a stop, or a run that takes no step, gives the other runs' copies in any case.
+inline constexpr double kLeastUpkeep_s = 2;
+
 /// Gives all the runs in `SBX_STORE` their copies and their archives back, with none open.
-/// Returns false if a stop has left some without their copies.
-bool tend_stores(MPI_Comm comm, ReadStage read_stage, const std::function<bool()>& is_time_up = {});
-/// The same on all ranks as MPI ends. If a stop cuts that short, it calls what `on_stop_at_end`
-/// gave.
-void tend_stores_at_end(ReadStage read_stage, const std::function<bool()>& is_time_up);
-void on_stop_at_end(void (*call)());
+/// A stop cuts that short.
+void tend_stores(MPI_Comm comm, ReadStage read_stage, const std::function<bool()>& is_time_up = {});
+/// Tells whether any of that work is left, to whatever `on_news_of_upkeep` gave.
+void note_upkeep(bool is_left);
+void on_news_of_upkeep(void (*call)(bool is_left));
 
 /// See `sbx::assign_archives`.
 void assign_archives(MPI_Comm comm, const std::filesystem::path& folders,

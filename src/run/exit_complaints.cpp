@@ -20,6 +20,7 @@ namespace {
 struct Complaints {
   std::mutex mutex;
   std::map<std::pair<std::string, Exit>, std::string> by_run;
+  std::string work_left;
   pid_t process = 0;  ///< A forked child has none.
 };
 
@@ -29,14 +30,30 @@ Complaints& all_complaints() {
   return complaints;
 }
 
-void fail_success(int status) {
+[[noreturn]] void exit_with(Exit exit, const std::string& complaint) {
+  fmt::print(stderr, "sbx: {}\n", complaint);
+  std::fflush(nullptr);
+  note_exit(exit);
+  _exit(static_cast<int>(exit));
+}
+
+void fail_for_runs(int status) {
   const Complaints& complaints = all_complaints();
   if (status != 0 || complaints.by_run.empty() || getpid() != complaints.process) return;
   const auto& [key, complaint] = *complaints.by_run.begin();
-  fmt::print(stderr, "sbx: {}\n", complaint);
-  std::fflush(nullptr);
-  note_exit(key.second);
-  _exit(static_cast<int>(key.second));
+  exit_with(key.second, complaint);
+}
+
+void fail_success(int status) {
+  fail_for_runs(status);
+  const Complaints& complaints = all_complaints();
+  if (status == 0 && !complaints.work_left.empty() && getpid() == complaints.process)
+    exit_with(Exit::run_again, complaints.work_left);
+}
+
+/// The first handler to be given is the last to run.
+[[gnu::constructor(101)]] void watch_last_of_exit() {
+  on_exit([](int status, void* /*unused*/) { fail_success(status); }, nullptr);
 }
 
 template <auto Call>
@@ -89,7 +106,20 @@ void watch_other_endings() {
   divert("execle", &exec_list_unless_complained<execve, true>);
 }
 
+void watch_endings(Complaints& complaints) {
+  if (std::exchange(complaints.process, getpid()) != 0) return;
+  on_exit([](int status, void* /*unused*/) { fail_for_runs(status); }, nullptr);
+  watch_other_endings();
+}
+
 }  // namespace
+
+void complain_of_work_left(const std::string& complaint) {
+  Complaints& complaints = all_complaints();
+  const std::scoped_lock lock(complaints.mutex);
+  complaints.work_left = complaint;
+  if (!complaint.empty()) watch_endings(complaints);
+}
 
 void complain_at_exit(const std::string& run, Exit exit, const std::string& complaint) {
   Complaints& complaints = all_complaints();
@@ -97,9 +127,7 @@ void complain_at_exit(const std::string& run, Exit exit, const std::string& comp
   complaints.by_run.erase({run, exit});
   if (complaint.empty()) return;
   complaints.by_run[{run, exit}] = complaint;
-  if (std::exchange(complaints.process, getpid()) != 0) return;
-  on_exit([](int status, void* /*unused*/) { fail_success(status); }, nullptr);
-  watch_other_endings();
+  watch_endings(complaints);
 }
 
 }  // namespace sbx::run

@@ -11,4 +11,8 @@ namespace sbx::run {
 /// that code. Any other code stays. Each run has one for each code, and an empty one withdraws it.
 void complain_at_exit(const std::string& run, Exit exit, const std::string& complaint);
 
+/// The same for work that is left to the next job, so the code is 75. Any other complaint goes
+/// first, and so do the program's own exit handlers, which may yet end MPI.
+void complain_of_work_left(const std::string& complaint);
+
 }  // namespace sbx::run

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <mutex>
 
 #include "checkpoint/host/archives.hpp"
@@ -13,6 +14,8 @@
 
 namespace sbx::run {
 namespace {
+
+std::atomic<bool> has_failed_last_test = false;
 
 /// An empty `lack` withdraws the complaint.
 void complain(const std::string& lack) {
@@ -29,6 +32,9 @@ void test_archives() {
   if (!lack) return;
   pulse::made_last_test(lack->empty());
   complain(rank == 0 ? *lack : "");
+  has_failed_last_test = !lack->empty();
+  // A launcher gives the code of whichever rank exits first, and 75 would give up the disks.
+  if (has_failed_last_test) complain_of_upkeep(false);
 }
 
 }  // namespace
@@ -44,6 +50,14 @@ void complain_of_unarchived_result() {
   // The nodes make the test if the ranks do not.
   if (pulse::is_under_node()) return;
   if (const std::string lack = checkpoint::first_unarchived_result(); !lack.empty()) complain(lack);
+}
+
+void complain_of_upkeep(bool is_left) {
+  complain_of_work_left(
+      is_left && !has_failed_last_test
+          ? "a stop, or an end without MPI_Finalize, has left finished runs short "
+            "of copies; give the same command again to go on"
+          : "");
 }
 
 }  // namespace sbx::run

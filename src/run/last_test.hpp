@@ -13,4 +13,7 @@ void test_archives_at_end(MPI_Comm comm);
 /// archive mended.
 void complain_of_unarchived_result();
 
+/// While other runs' repair `is_left`, exit code 0 becomes 75, unless the last test makes it 70.
+void complain_of_upkeep(bool is_left);
+
 }  // namespace sbx::run

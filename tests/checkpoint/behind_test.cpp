@@ -17,7 +17,11 @@ using Holders = History::Holders;
 constexpr std::int64_t kLastingBytes = 150 << 10;
 
 class Nobody final : public Observer {
-  void started(const Job& /*job*/) override {}
+ public:
+  std::function<void()> on_start = [] {};
+
+ private:
+  void started(const Job& /*job*/) override { on_start(); }
   void saved(const Job& /*job*/, double /*begun_s*/) override {}
   void recalled(const Job& /*job*/, const SetId& /*part*/, bool /*found*/) override {}
   void archived(const Job& /*job*/) override {}
@@ -190,6 +194,57 @@ TEST(Behind, GoesRoundADiskThatFailsMeanwhile) {
   }
 }
 
+/// Two disks are lost, and the spares have little room. So have the others, if any.
+TEST(Behind, NoPieceLacksASecondCopyForWhichThereIsRoom) {
+  const char* wanted = std::getenv("SBX_SCHEDULES");
+  const int seeds = wanted != nullptr ? std::atoi(wanted) : 32;
+  int ended = 0;
+  for (int seed = 0; seed < seeds; ++seed) {
+    History history(seed / 8 * 16 + seed % 8, 5 + seed % 3, 2);
+    Site& site = history.site;
+    const auto story = [&] {
+      history.plan.lasting_bytes = kLastingBytes;
+      history.finish_a_shot();
+      if (site.chance(0.5)) await_end(history, history.launch_survey(4));
+      replace(history, 1);
+      replace(history, 3);
+      const bool is_tight = site.chance(0.5);
+      for (const int machine : history.plan.machines) {
+        Volume& volume = site.machines[machine];
+        volume.fits_records = true;
+        volume.most_pieces = volume.pieces() + site.below(is_tight ? 3 : 6) +
+                             (volume.pieces() == 0 ? 4 + site.below(is_tight ? 12 : 40) : 0);
+      }
+      JobPlan shot = history.plan_of("/a/store");
+      shot.saves = 1 + site.below(5);
+      shot.tends_others = shot.settings.shares_stores = shot.records_end = true;
+      Nobody nobody;
+      Job job(site, shot, nobody);
+      history.schedule.await(job);
+      job.kill();
+      if (!job.finished() || !job.newest()) return;
+      ++ended;
+      const Holders holders = history.holders();
+      Retention listed;
+      retain(listed, history.result());
+      for (const auto& [name, machines] : holders) {
+        const SetId set = parse_piece_name(name).value().set;
+        if (machines.size() > 1 || std::ranges::count(listed.pieces, set) == 0) continue;
+        EXPECT_EQ(count_with(holders, history.result(), 3), 0) << "seed " << seed;
+        EXPECT_EQ(count_with(holders, job.newest().value(), 3), 0) << "seed " << seed;
+        for (const int machine : history.plan.machines) {
+          const Volume& volume = site.machines[machine];
+          EXPECT_TRUE(machines.contains(machine) || volume.pieces() >= volume.most_pieces)
+              << "seed " << seed << ": " << machine << " has room for " << name;
+        }
+        break;
+      }
+    };
+    EXPECT_EQ(verdict(history.schedule, story), "") << "seed " << seed;
+  }
+  EXPECT_GT(ended, seeds / 3);
+}
+
 /// A run with one array that is too large to be read at a start. Returns the name of a piece of it.
 std::string keep_large_array(Schedule& schedule) {
   schedule.plan.lasting_bytes = kBytesReadAtAStart;
@@ -226,6 +281,31 @@ TEST(Behind, AStopThatHasMetDamageReadsAllFrames) {
   schedule.plan.saves = 0;
   EXPECT_EQ(schedule.run().failure(), "");
   EXPECT_EQ(schedule.judge().good_copies(saved, schedule.plan.machines).at(frame), 2);
+}
+
+TEST(Behind, AStopReadsAllFramesIfAStartBeforeItHasMetDamage) {
+  Schedule schedule(1, 4, 0);
+  schedule.plan.has_series = true;
+  const Manifest saved = schedule.run().newest().value();
+  const std::string frame = piece_name({saved.parts().at(0).set, 0});
+  for (const std::string& name : {piece_name({saved.id(), 0}), frame}) {
+    schedule.site().machines[0].disk.damage(name);
+    schedule.judge().damaged(name);
+  }
+  schedule.plan.reads_results = schedule.plan.reads_series = false;
+  schedule.plan.saves = 0;
+  Nobody nobody;
+  Job cut_short(schedule.site(), schedule.plan, nobody);
+  nobody.on_start = [&] { cut_short.kill(); };
+  schedule.await(cut_short);
+  ASSERT_EQ(schedule.judge().good_copies(saved, schedule.plan.machines).at(frame), 1);
+  EXPECT_EQ(schedule.run().failure(), "");
+  EXPECT_EQ(schedule.judge().good_copies(saved, schedule.plan.machines).at(frame), 2);
+  // That is done with, so the next start reads no frame.
+  schedule.site().machines[0].disk.damage(frame);
+  schedule.judge().damaged(frame);
+  EXPECT_EQ(schedule.run().failure(), "");
+  EXPECT_EQ(schedule.judge().good_copies(saved, schedule.plan.machines).at(frame), 1);
 }
 
 TEST(Behind, AStartFallsBackPastAnArrayThatItsForerunnerFoundLost) {

@@ -197,6 +197,11 @@ bool StopRequest::time_is_up(double limit_s, std::optional<double> started_at_s,
   return age_s(started_at_s) + saving_s + std::min(test_s, limit_s / 3) >= limit_s;
 }
 
+bool StopRequest::time_is_over(double limit_s, std::optional<double> started_at_s) {
+  const std::scoped_lock lock(mutex);
+  return age_s(started_at_s) + margin_s(limit_s) + std::min(test_s, limit_s / 3) >= limit_s;
+}
+
 void StopRequest::note_test(double seconds) {
   const std::scoped_lock lock(mutex);
   test_s = seconds;

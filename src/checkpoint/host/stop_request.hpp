@@ -25,6 +25,8 @@ class StopRequest {
   /// That counts from `started_at_s`, in Unix seconds, or else from the program's start.
   [[nodiscard]] static bool time_is_up(double limit_s, std::optional<double> started_at_s,
                                        double agreeing_s);
+  /// Whether a run that has stopped and saved must end now.
+  [[nodiscard]] static bool time_is_over(double limit_s, std::optional<double> started_at_s);
   /// A new run has timed no save of its own.
   static void note_save(double seconds);
   /// A stop would take so long to read the archives of the other runs.

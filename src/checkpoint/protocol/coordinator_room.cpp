@@ -70,7 +70,7 @@ Task<bool> Coordinator::mend_anchor() {
   std::vector<SetId> restored;
   for (const PieceSet& set : anchor_.value().sets)
     (spread_.contains(set.id) ? sets : restored).push_back(set.id);
-  auto work = replicas_.mend(std::move(restored), bytes_worth_a_wait(*anchor_));
+  auto work = replicas_.mend(std::move(restored), bytes_worth_a_wait(cluster_, *anchor_));
   co_await work;
   for (const SetId& id : sets) {
     if (const bool is_spread = co_await spread(id); !is_spread) co_return false;
@@ -131,16 +131,33 @@ bool Coordinator::could_use_extra_room(const PieceSet* stopped) const {
   return extra_bytes >= copies * stored_bytes(is_state ? *stopped : newest_->state());
 }
 
-Task<bool> Coordinator::shed(const PieceSet* stopped) {
+Task<bool> Coordinator::shed_own_extras(const PieceSet* stopped) {
   const bool gathers = (!spread_.empty() || anchor_) && could_use_extra_room(stopped);
-  const bool turns_lean = cluster_.turn_lean();
+  bool turns_lean = cluster_.turn_lean();
+  turns_lean |= cluster_.withholds_extras() && !std::exchange(has_shed_kept_, true);
   if (turns_lean) co_await replicas_.shed();
   if (gathers) {
     co_await gather_states();
     if (std::exchange(anchor_, {})) co_await prune();
   }
-  if (turns_lean || gathers) co_return true;
+  co_return turns_lean || gathers;
+}
+
+Task<> Coordinator::make_room_for_other_runs() {
+  has_shed_kept_ = false;  // A set may have been on its way then.
+  co_await shed_own_extras(nullptr);
+  other_runs_.retry_for_room();
+  other_runs_.maintain_behind();
+}
+
+Task<bool> Coordinator::shed(const PieceSet* stopped) {
+  if (const bool has_shed = co_await shed_own_extras(stopped); has_shed) co_return true;
   if (const bool has_shed = co_await other_runs_.shed_next(); has_shed) co_return true;
+  if (other_runs_.has_repaired()) {
+    cluster_.withhold_extras();
+    if (const bool has_shed = co_await shed_own_extras(stopped); has_shed) co_return true;
+    if (const bool has_undone = co_await other_runs_.undo_repairs(); has_undone) co_return true;
+  }
   if (!result_) co_return false;
   const std::int64_t step = result_->id().step;
   if (parent_ && parent_->id() == result_->id()) parent_.reset();

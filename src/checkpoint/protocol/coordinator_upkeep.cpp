@@ -7,7 +7,7 @@
 namespace sbx::checkpoint {
 namespace {
 
-constexpr std::int64_t kLeastBytesWorthAWait = 1 << 20;
+constexpr double kLookEvery_s = 0.005;
 
 }  // namespace
 
@@ -41,6 +41,7 @@ std::vector<SetId> Coordinator::lasting_sets() const {
 Task<> Coordinator::resume_upkeep() {
   other_runs_.hold_extra_copies(false);
   if (!has_tidied_rescued_) co_await tidy_rescued();
+  co_await follow_damage();
   mend_behind();
 }
 
@@ -50,32 +51,50 @@ void Coordinator::mend_behind() {
   other_runs_.maintain_behind();
 }
 
-Task<> Coordinator::complete_own_copies() {
+Task<bool> Coordinator::follow_damage() {
+  const std::optional<std::int64_t> known = std::exchange(bad_copies_, cluster_.bad_copies());
+  // What a reading finds is no reason for another.
+  const bool begins = roster_.has_met_damage ? !known : cluster_.bad_copies() > known.value_or(0);
+  if (begins) replicas_.reread_behind(kept_parts_);
+  const bool is_left = replicas_.has_unread(kept_parts_);
+  if (std::exchange(roster_.has_met_damage, is_left) != is_left && !ended_archived_)
+    co_await rewrite_roster(cluster_, roster_);
+  co_return begins&& is_left;
+}
+
+Task<> Coordinator::complete_own_copies(std::function<bool()> gives_up) {
   co_await begin_upkeep();
-  replicas_.mend_behind(lasting_sets(), [] { return false; });
-  co_await replicas_.mended();
-  // The waves may have met damage.
-  auto rest = replicas_.mend(lasting_sets());
-  co_await rest;
-  // Damage seldom comes alone, and the scrub may not have come to the frames.
-  if (cluster_.bad_copies() > 0 && !kept_parts_.empty()) {
-    auto read = replicas_.reread({kept_parts_.begin(), kept_parts_.end()});
-    co_await read;
-    auto again = replicas_.mend(lasting_sets());
-    co_await again;
+  co_await follow_damage();
+  for (bool has_more = true; has_more;) {
+    replicas_.mend_behind(lasting_sets(), [] { return false; });
+    while (gives_up && !replicas_.mended().done() && !gives_up())
+      co_await cluster_.scheduler().sleep(kLookEvery_s);
+    const bool is_cut_short = gives_up && !replicas_.mended().done();
+    if (is_cut_short) co_await replicas_.rest();
+    co_await replicas_.mended();
+    // The waves may have met damage.
+    auto rest = replicas_.mend(lasting_sets(), is_cut_short ? 0 : INT64_MAX);
+    co_await rest;
+    const bool has_met_damage = co_await follow_damage();
+    has_more = has_met_damage && !is_cut_short;
   }
   // Extra copies that have filled the disks must give way to a record, which the next start needs.
   if (replicas_.has_made_copies() && !ended_archived_) co_await rewrite_roster(cluster_, roster_);
 }
 
 Task<bool> Coordinator::complete_other_runs(double most_s, std::function<bool()> gives_up) {
-  constexpr double kLookEvery_s = 0.005;
   other_runs_.hold_extra_copies(false);
   other_runs_.maintain_behind();
   const double deadline_s = cluster_.world().now_s() + most_s;
-  while (other_runs_.is_at_work() && cluster_.world().now_s() < deadline_s &&
-         !(gives_up && gives_up())) {
-    co_await cluster_.scheduler().sleep(kLookEvery_s);
+  bool has_made_room = false;
+  while (cluster_.world().now_s() < deadline_s && !(gives_up && gives_up())) {
+    if (other_runs_.is_at_work()) {
+      co_await cluster_.scheduler().sleep(kLookEvery_s);
+    } else if (other_runs_.lacks_room() && !std::exchange(has_made_room, true)) {
+      co_await make_room_for_other_runs();
+    } else {
+      break;
+    }
   }
   co_await other_runs_.rest();
   co_return !other_runs_.has_unmaintained();
@@ -85,12 +104,6 @@ Task<> Coordinator::rest() {
   auto others = other_runs_.rest();
   co_await replicas_.rest();
   co_await others;
-}
-
-std::int64_t Coordinator::bytes_worth_a_wait(const Manifest& manifest) const {
-  return std::max(
-      kLeastBytesWorthAWait,
-      cluster_.settings().copies * stored_bytes(manifest.state()) / std::ssize(cluster_.names()));
 }
 
 Task<> Coordinator::note_loss() {
@@ -123,6 +136,9 @@ Task<> Coordinator::doubt_other_runs() {
     failed = co_await call;
   }
   if (!failed.empty() || has_lost_copy) other_runs_.list_again();
+  // Each try may cost the next save the time to undo it, so they grow rarer.
+  if (other_runs_.lacks_room() && std::has_single_bit(++looks_without_room_))
+    co_await make_room_for_other_runs();
 }
 
 Task<> Coordinator::tidy_rescued() {
@@ -139,7 +155,8 @@ Task<> Coordinator::tidy_rescued() {
 Task<> Coordinator::scrub_kept() {
   std::vector<SetId> sets(kept_parts_.begin(), kept_parts_.end());
   for (const KeptSet& set : kept_) sets.push_back(set.id);
-  const std::int64_t most_bytes = newest_ ? bytes_worth_a_wait(*newest_) : kLeastBytesWorthAWait;
+  const std::int64_t most_bytes =
+      newest_ ? bytes_worth_a_wait(cluster_, *newest_) : kLeastBytesWorthAWait;
   auto work = replicas_.mend(sets, most_bytes);
   co_await work;
   if (replicas_.has_news_of_loss()) {
@@ -150,6 +167,7 @@ Task<> Coordinator::scrub_kept() {
   }
   note_failed_disks();
   co_await doubt_other_runs();
+  co_await follow_damage();
   other_runs_.hold_extra_copies(false);
   mend_behind();
   replicas_.scrub(std::move(sets));

@@ -73,7 +73,7 @@ Task<> OtherRuns::restore_copies(Opened& other) {
                                           folder_of(*other.stores)));
         repaired_[other.run()] = other.holders;
       }
-      unshed_.reset();
+      if (!cluster_->withholds_extras()) unshed_.reset();
       co_await repair(other, ring);
     } catch (const GivesWay&) {
       fewest_left = std::min(fewest_left.value_or(at_hand_->fewest), at_hand_->fewest);
@@ -378,6 +378,7 @@ Task<std::set<int>> OtherRuns::make_writable(Opened& other, const Placement& rin
   std::set<int> writable;
   std::vector<int> takers;
   for (const auto& reply : replies) {
+    cluster_->note_if_full(reply.error);
     if (reply.error) continue;
     writable.insert(cluster_->placement().machine_of(reply.rank));
     if (reply.value > 0) takers.push_back(reply.rank);
@@ -452,8 +453,11 @@ Task<bool> OtherRuns::copy_pieces(Opened& other, const Placement& ring, std::set
   // The records follow the second copies, since the rest may take many starts. Until then their
   // absence tells the next job to go on, however small that is.
   bool has_records = false;
+  bool is_past_least = false;
   while (!needs.empty()) {
     std::vector<Need> wave = waves.take(needs);
+    if (!wave.front().lacks_least() && !std::exchange(is_past_least, true))
+      note_lack_of_room(all, ring);
     if (wave.front().holders().size() > 1 && !std::exchange(has_records, true))
       co_await copy_records(other, ring, writable);
     require_turn(static_cast<int>(wave.front().holders().size()));
@@ -469,6 +473,7 @@ Task<bool> OtherRuns::copy_pieces(Opened& other, const Placement& ring, std::set
       if (has_gained && waves.can_add_to(need)) needs.push_back(std::move(need));
     }
   }
+  note_lack_of_room(all, ring);
   if (!has_records) co_await copy_records(other, ring, writable);
   for (const Need& need : all) {
     if (!need.holders().empty()) other.holders[{need.set->id, need.rank}] = need.holders();
@@ -546,7 +551,7 @@ Task<> OtherRuns::tidy_rescued(std::set<SetId> spared) {
   if (!has_others) co_return;
   const std::vector<Stores> runs = co_await list();
   for (const Stores& stores : runs) {
-    const std::uint64_t run = stores.begin()->second.address.owner.run();
+    const std::uint64_t run = run_of(stores);
     if (run == cluster_->run() || !rescued_.contains(run)) continue;
     try {
       const std::optional<Opened> other = co_await open(stores);

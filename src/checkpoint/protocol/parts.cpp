@@ -11,6 +11,12 @@ namespace {
 /// Parts whose lists are fetched, and whose copies are made, side by side.
 constexpr std::size_t kPartsAtOnce = 64;
 
+std::vector<SetId> ids_of_parts(const Manifest& manifest) {
+  std::vector<SetId> ids;
+  for (const auto& part : manifest.parts()) ids.push_back(part.set);
+  return ids;
+}
+
 }  // namespace
 
 void Parts::note_earlier_machines(const std::vector<std::string>& names) {
@@ -139,6 +145,17 @@ Task<> Parts::restore(Manifest& manifest, const Lookup& files) {
     auto work = replicas_->adopt(std::move(listed));
     co_await work;
   }
+}
+
+std::int64_t Parts::backlog_of(const Manifest& manifest) const {
+  return replicas_->backlog_of(ids_of_parts(manifest));
+}
+
+Task<> Parts::mend(const Manifest& manifest) {
+  if (backlog_of(manifest) == 0) co_return;
+  // The first save tries again for any that it cannot make.
+  auto work = replicas_->mend(ids_of_parts(manifest));
+  co_await work;
 }
 
 void Parts::count_copies(Replicas::Held& part, const Lookup& files) {

@@ -24,6 +24,10 @@ class Parts {
   /// Finds the parts of a checkpoint that has just been read, and gives them to `Replicas`. Those
   /// that a manifest of format 2 holds move out of it, into lists of their own.
   Task<> restore(Manifest& manifest, const Lookup& files);
+  /// The cost of the extra copies that they then lack.
+  std::int64_t backlog_of(const Manifest& manifest) const;
+  /// Makes those.
+  Task<> mend(const Manifest& manifest);
   /// Whether every part has its list, and a file of each piece.
   Task<bool> are_all_there(const Manifest& manifest, const Lookup& files);
   /// Whether each piece can be read of the parts that `manifest` lists and `other` does not.

@@ -70,7 +70,8 @@ void Replicas::remember(const Held& held) {
   ++entry.version;
   entry.set = to_bytes(held.set);
   entry.has_list = held.set.is_of_series();
-  if (entry.has_list) entry.held.quota = cluster_->affordable_for_frames(held.quota);
+  entry.held.quota = entry.has_list ? cluster_->affordable_for_frames(held.quota)
+                                    : cluster_->affordable(held.quota);
   entry.bytes = stored_bytes(held.set);
   entry.cost = std::max(kLeastCost * static_cast<double>(held.set.pieces.size()),
                         static_cast<double>(entry.bytes)) /
@@ -303,7 +304,7 @@ Task<> Replicas::replace_copies(std::vector<Held>& sets, std::vector<Need> needs
   // Extra copies must not take the room of those that are required.
   std::vector<Need> required;
   for (const Need& need : needs) {
-    if (std::ssize(need.holders()) >= need.quota.least || !need.damaged.empty()) continue;
+    if (!need.lacks_least() || !need.damaged.empty()) continue;
     required.push_back(need);
     required.back().enough = need.quota.least;
   }
@@ -366,12 +367,15 @@ Task<> Replicas::shed() {
   std::vector<SetId> parts;
   for (const auto& [id, entry] : entries_) {
     const auto [wanted, least] = entry.held.quota;
-    if (entry.has_list && std::max(wanted, entry.most) > least) parts.push_back(id);
+    if ((entry.has_list || cluster_->withholds_extras()) && std::max(wanted, entry.most) > least)
+      parts.push_back(id);
   }
   if (parts.empty()) co_return;
-  auto note = cluster_->warn(Event("copies_shed", parts.back().step),
-                             "the disks are full, so frames give up their extra copy until the "
-                             "next start. Two lost machines may then take frames with them");
+  const std::string reason = fmt::format(
+      "the disks are full, so {0} give up their extra copy until the next start. Two lost machines "
+      "may then take {0} with them",
+      cluster_->withholds_extras() ? "frames and kept arrays" : "frames");
+  auto note = cluster_->warn(Event("copies_shed", parts.back().step), reason);
   co_await note;
   for (const SetId& id : parts) {
     if (!entries_.contains(id) || in_repair_.contains(id)) continue;

@@ -65,10 +65,13 @@ class Replicas {
   Task<>& mended() { return behind_; }
   /// Whether it has replaced any copy in this start.
   bool has_made_copies() const { return has_made_copies_; }
-  /// How long that will take, at the pace so far.
+  /// The cost of the copies that these sets lack, or that are unread.
+  std::int64_t backlog_of(const std::vector<SetId>& ids) const;
+  /// How long `mend_behind` will take, at the pace so far.
   double expected_mending_s() const;
 
-  /// Deletes the copies of frames that are over their least, once it has read those that stay.
+  /// Deletes the copies of frames that are over their least, once it has read those that stay. If
+  /// the cluster withholds extra copies, it deletes those of the other sets too.
   Task<> shed();
 
   /// Begins to read the next few of these sets again, in turn, and leaves what it finds to `mend`.
@@ -78,6 +81,9 @@ class Replicas {
   Task<> rest();
   /// Reads every copy of these sets now, and leaves what it finds to `mend`.
   Task<> reread(std::vector<SetId> ids);
+  /// The same, but by `mend_behind`.
+  void reread_behind(const std::set<SetId>& ids);
+  bool has_unread(const std::set<SetId>& ids) const;
   /// Whether a copy has proved missing or damaged since the news was last taken.
   bool has_news_of_loss() const { return has_lost_copy_; }
   bool take_news_of_loss() { return std::exchange(has_lost_copy_, false); }
@@ -119,7 +125,6 @@ class Replicas {
   Task<> scrub_in_turn(std::vector<SetId> ids, double budget);
   Task<> end_scrub();
 
-  std::int64_t backlog_of(const std::vector<SetId>& ids) const;
   /// For the next wave: the short ones with the fewest copies, unless they are `spent`.
   std::vector<SetId> choose_sets(const std::set<SetId>& spent) const;
   Task<> mend_in_waves(std::function<bool()> must_wait);

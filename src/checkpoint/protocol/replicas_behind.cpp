@@ -21,6 +21,24 @@ std::int64_t Replicas::backlog_of(const std::vector<SetId>& ids) const {
   return bytes;
 }
 
+void Replicas::reread_behind(const std::set<SetId>& ids) {
+  for (const SetId& id : ids) {
+    if (!entries_.contains(id)) continue;
+    Held held = recall(id);
+    for (int p = 0; p < std::ssize(held.set.pieces); ++p) {
+      if (!held.lost.contains(p)) held.unread.insert(held.unread.end(), p);
+    }
+    remember(held);
+  }
+}
+
+bool Replicas::has_unread(const std::set<SetId>& ids) const {
+  return std::ranges::any_of(ids, [this](const SetId& id) {
+    const auto entry = entries_.find(id);
+    return entry != entries_.end() && !entry->second.held.unread.empty();
+  });
+}
+
 double Replicas::expected_mending_s() const {
   return behind_.done() || bytes_s_ == 0 ? 0 : static_cast<double>(backlog_) / bytes_s_;
 }

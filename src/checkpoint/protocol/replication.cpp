@@ -40,6 +40,7 @@ std::optional<int> Cluster::next_holder(const Need& need, const Placement& ring,
     if (!failed.contains(machine) && std::ranges::count(planned, machine) == 0) return machine;
   }
   if (need.has_enough(ring, planned, failed)) return std::nullopt;
+  if (withholds_extras_ && std::ssize(planned) >= need.quota.least) return std::nullopt;
   if (ring.meets(need.quota.wanted, planned, failed) && !fallback.is_lost_with(planned))
     return std::nullopt;
   if (need.taker && !failed.contains(*need.taker) && std::ranges::count(planned, *need.taker) == 0)
@@ -78,6 +79,7 @@ Task<std::set<int>> Cluster::top_up(std::vector<Need> needs, Place place, const 
     for (std::size_t i = 0; i < orders.size(); ++i) {
       const int machine = placement_.machine_of(orders[i].first);
       const auto& failure = failures[i];
+      note_if_full(failure);
       std::vector<Need> one(1, ordered[i]);
       if (!failure) one[0].holders().push_back(machine);
       bool is_at_fault = failure && !failed.contains(machine);
@@ -180,7 +182,7 @@ Task<bool> Cluster::shed_copies(std::vector<Need> needs, Place place) {
 const Need* Cluster::find_short(const std::vector<Need>& needs, const std::set<int>& failed) const {
   const auto working = static_cast<int>(std::ssize(claimed_keepers()) - std::ssize(failed));
   const auto found = std::ranges::find_if(needs, [&](const Need& need) {
-    const int due = need.quota.due(static_cast<int>(names_.size()), working);
+    const int due = affordable(need.quota).due(static_cast<int>(names_.size()), working);
     return std::ssize(need.holders()) < std::min(due, need.enough);
   });
   return found == needs.end() ? nullptr : &*found;

@@ -12,6 +12,12 @@ constexpr std::size_t kMostTakersTried = 16;
 
 }  // namespace
 
+std::int64_t bytes_worth_a_wait(const Cluster& cluster, const Manifest& manifest) {
+  return std::max(
+      kLeastBytesWorthAWait,
+      cluster.settings().copies * stored_bytes(manifest.state()) / std::ssize(cluster.names()));
+}
+
 std::optional<int> Waves::taker_of(const Need& need) const {
   const Fallback none;
   return cluster_->next_holder(need, *ring_, need.set->is_of_series() ? none : *fallback_,
@@ -53,6 +59,9 @@ std::optional<int> Waves::find_idle_taker(const Need& need, const Loads& taken) 
 
 std::vector<Need> Waves::take(std::vector<Need>& needs) {
   std::ranges::stable_sort(needs, {}, [](const Need& need) { return need.holders().size(); });
+  // An extra copy could take the room of one that is required.
+  const bool is_for_least = std::ranges::any_of(
+      needs, [this](const Need& need) { return need.lacks_least() && can_add_to(need); });
   std::vector<Need> wave;
   Loads taken;
   Loads given;
@@ -77,7 +86,7 @@ std::vector<Need> Waves::take(std::vector<Need>& needs) {
     return true;
   };
   for (std::size_t tried = 0; Need & need : std::exchange(needs, {})) {
-    const bool is_tried = ++tried <= kMostPiecesTried;
+    const bool is_tried = (!is_for_least || need.lacks_least()) && ++tried <= kMostPiecesTried;
     const bool is_in = is_tried && is_admitted(need);
     was_full_ |= is_tried && !is_in;
     (is_in ? wave : needs).push_back(std::move(need));

@@ -11,6 +11,11 @@ namespace sbx::checkpoint {
 inline constexpr std::int64_t kBytesOfAFile = 4 << 10;
 inline std::int64_t cost_of_copy(const PieceEntry& piece) { return piece.size + kBytesOfAFile; }
 
+/// What a start or a save may copy of older sets, besides their least: as much as a save gives a
+/// machine of its own, or 1 MB.
+std::int64_t bytes_worth_a_wait(const Cluster& cluster, const Manifest& manifest);
+inline constexpr std::int64_t kLeastBytesWorthAWait = 1 << 20;
+
 class Waves {
  public:
   /// `ring` and `fallback` must outlive this. The `failed` machines take no copies.

@@ -161,7 +161,8 @@ void Mender::hear(Census& census, MemberId from, const CensusNote& note) {
       break;
     case Kind::orders:
       for (const auto& [piece, sources, is_urgent] : note.orders) {
-        if (census.taken.insert(piece).second) census.queue[{is_urgent, piece}] = sources;
+        if (census.taken.insert(piece).second)
+          census.queue[{sources.size() == 1, is_urgent, piece}] = sources;
       }
       break;
     case Kind::ack:
@@ -231,13 +232,13 @@ void Mender::settle() {
     report_if_counted(census);
   } while (!to_self_.empty());
   while (!transfer_ && !census.queue.empty()) {
-    // The run under way first, and the newest of its pieces.
+    // Last copies first, of those the run under way's, and of those the newest.
     auto order = census.queue.extract(std::prev(census.queue.end()));
     std::erase_if(order.mapped(), [this](MemberId source) {
       return source == self_ || source < 0 || source >= settings_.size();
     });
     if (order.mapped().empty()) continue;
-    ask(transfer_.emplace(Transfer{{order.key().second}, std::move(order.mapped())}));
+    ask(transfer_.emplace(Transfer{{std::get<RunPiece>(order.key())}, std::move(order.mapped())}));
   }
 }
 
@@ -277,8 +278,10 @@ void Mender::written(bool succeeded) {
     return ask(*transfer_);
   }
   if (census_ && succeeded) {
-    for (const bool is_urgent : {false, true})
-      census_->queue.erase({is_urgent, transfer_->next.piece});
+    for (const bool is_last : {false, true}) {
+      for (const bool is_urgent : {false, true})
+        census_->queue.erase({is_last, is_urgent, transfer_->next.piece});
+    }
   }
   transfer_.reset();
   settle();

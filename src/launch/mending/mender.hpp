@@ -120,8 +120,8 @@ class Mender {
     std::map<std::int64_t, Unacknowledged> outbox{};
     std::map<RunPiece, Record> records{};  ///< Of the pieces whose registrar this is.
     std::set<RunPiece> taken{};
-    /// By urgency and piece, with their sources.
-    std::map<std::pair<bool, RunPiece>, std::vector<MemberId>> queue{};
+    /// With their sources, by whether they have only one, by urgency, and by piece.
+    std::map<std::tuple<bool, bool, RunPiece>, std::vector<MemberId>> queue{};
   };
   /// It goes on through a new census, or a long one might never end.
   struct Transfer {

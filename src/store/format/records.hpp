@@ -254,6 +254,8 @@ struct Roster {
   /// A piece of a kept array has had no good copy since the last save, so a start reads them all.
   /// From format 7 on.
   bool has_met_loss = false;
+  /// A start has met a bad copy, and none has read all frames since. From format 7 on.
+  bool has_met_damage = false;
 
   static auto fields(auto& s) { return std::tie(s.start, s.groups); }
 };

@@ -235,7 +235,7 @@ void History::started(const Job& job) {
   has_started_ = true;
   if (!job.newest()) return;
   saves_.insert(job.newest()->id());
-  check(*job.newest(), 2, "a restored checkpoint", true);
+  check(*job.newest(), 2, "a restored checkpoint", plan.lasting_bytes > 0);
   on_start(job);
 }
 

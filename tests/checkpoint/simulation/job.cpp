@@ -123,6 +123,12 @@ class Job::Rank final : public World {
     auto& queue = queues_[static_cast<std::size_t>(place)];
     Volume& target = volume(place);
     if (target.breakdown == Breakdown::hung) return;
+    const auto require_room = [&](Disk::Call call) {
+      if (target.most_pieces < SIZE_MAX && call == Disk::Call::write &&
+          target.pieces() >= target.most_pieces)
+        fail(std::errc::no_space_on_device);
+    };
+    if (target.fits_records) target.disk.before_piece = require_room;
     // Another job may use the disk while this one is paused in a call.
     auto outer = std::exchange(target.disk.before, [&](Disk::Call call) {
       if (place == Place::archive && job_.plan_.without_archive.contains(machine))
@@ -135,9 +141,7 @@ class Job::Rank final : public World {
       }
       ++(call == Disk::Call::read ? job_.reads_ : job_.changes_);
       if (target.full && call == Disk::Call::write) fail(std::errc::no_space_on_device);
-      if (target.most_pieces < SIZE_MAX && call == Disk::Call::write &&
-          target.pieces() >= target.most_pieces)
-        fail(std::errc::no_space_on_device);
+      if (!target.fits_records) require_room(call);
       if (site_.chance(target.failure_rate)) fail(std::errc::io_error);
     });
     auto* const outer_names = std::exchange(

@@ -27,6 +27,7 @@ struct Volume {
   double failure_rate = 0;  ///< Of each system call.
   bool full = false;
   std::size_t most_pieces = SIZE_MAX;  ///< With so many, it is full.
+  bool fits_records = false;           ///< Even then.
   bool has_lost_parked = false;        ///< Its first rank cannot take what it has parked off it.
   bool full_of_parked = false;         ///< It has room again once a rank is asked to make some.
   double hung_until_s = 0;

@@ -55,8 +55,8 @@ TEST(Samples, AreDealtToTheirOwnersInFewParts) {
   constexpr std::int64_t kSteps = 300;
   std::vector<std::int64_t> receivers(kReceivers);
   std::iota(receivers.begin(), receivers.end(), 0);
-  std::vector<int> owners;
-  for (const auto receiver : receivers) owners.push_back(static_cast<int>(receiver % 3));
+  std::vector<int> owners(kReceivers);
+  for (const auto receiver : receivers) owners[receiver] = static_cast<int>(receiver % 3);
   Samples samples(receivers);
   for (std::int64_t step = 0; step < kSteps; ++step) {
     std::vector<double> row(kReceivers);

@@ -12,9 +12,9 @@ from tests.launch.test_launch_supervise import MPIRUN
 from tests.support.mpirun import PYTHON
 
 TIMEOUT = ["--stall-timeout", "3", "--max-failures", "1"]
-# Rank 1 has no pulse page, as on another host.
-ELSEWHERE = '[ "$OMPI_COMM_WORLD_RANK" = 0 ] || { unset SBX_PULSE_SOCKET; ' \
-            'mkdir "$SBX_PULSE/$$"; }; exec "$@"'
+# As on another host, the supervisor sees nothing of rank 1 but its lines.
+ELSEWHERE = '[ "$OMPI_COMM_WORLD_RANK" = 0 ] || ' \
+            'export SBX_PULSE_SOCKET= SBX_PULSE="absent] sbx: [$SBX_PULSE"; exec "$@"'
 # Rank 1's reads and syncs of the files with SLOW_PATH in their path take their time.
 SLOW_DISK = r"""
 #define _GNU_SOURCE

@@ -26,6 +26,7 @@ set(sbx_long_tests
   checks_test_3=200
   faults.test_checker=60
   faults.test_faults=200
+  growth.test_growth=90
   fft.test_fft_runs=65
   fft_test_6=110
   history_simulation_test=50

@@ -25,7 +25,8 @@ void note(std::string_view event) {
   const char* folder = std::getenv("SBX_COUNTS");
   if (folder == nullptr) return;
   const std::string path = std::string(folder) + "/" + std::to_string(getpid());
-  const auto file = syscall(SYS_openat, AT_FDCWD, path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
+  const auto file =
+      syscall(SYS_openat, AT_FDCWD, path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
   dprintf(static_cast<int>(file), "%.*s %ld %ld %ld %ld\n", static_cast<int>(event.size()),
           event.data(), lookups.load(), bytes_read.load(), bytes_written.load(),
           bytes_allocated.load());

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from tests.support.mpirun import BUILD, declared
-from tests.wave.solver import Keys, small_shot, solve, write_run
+from tests.wave.solver import Array, Keys, small_shot, solve, write_run
 
 FACTOR, STEPS, FURTHER = 10, 120, 18
 WORK = "lookups", "bytes read", "bytes written", "bytes allocated"
@@ -21,7 +21,7 @@ Job = Callable[[Path, int], Keys]  # leaves a history, and returns the keys that
 def keys_of(folder: Path, **changes: object) -> Keys:
     return small_shot(**{"compress": "always", "steps": STEPS, "budget_steps": 100_000,
                          "checkpoint_every_s": 600, "checkpoint_copies": 2, "positions": "nearest",
-                         "archive": str(folder / "archive"), "memory_factor": 100, **changes})
+                         "archive": str(folder / "archive"), **changes})
 
 
 def run(folder: Path, keys: Keys) -> None:
@@ -87,10 +87,11 @@ def output_files(folder: Path, size: int) -> Keys:
 
 
 def axis(folder: Path, size: int) -> Keys:
-    return history(folder, grid=[400 * size, 7, 7], receivers_m=[[300.0, 50.0, 30.0]])
+    """Smaller arrays would be parked in memory, and only the long ones on the disk."""
+    return history(folder, grid=[400 * size, 20, 20], receivers_m=[[300.0, 50.0, 30.0]])
 
 
-def work(job: Job, folder: Path, size: int) -> dict[str, np.ndarray]:
+def work(job: Job, folder: Path, size: int) -> dict[str, Array]:
     (folder / "counts").mkdir(parents=True)
     keys = job(folder, size)
     with declared(LD_PRELOAD=str(BUILD / "test-bin/libwork_counter.so"),
@@ -119,7 +120,7 @@ MUST_GROW: dict[Job, dict[str, tuple[str, ...]]] = {
     snapshots: {"start": (LOOKUPS, READS), "end": WORK},
     shots: {"start": (LOOKUPS, READS, COMPUTING), "end": (LOOKUPS, READS, COMPUTING)},
     restarts: {},
-    output_files: {"start": (LOOKUPS, COMPUTING), "end": (LOOKUPS,)},  # They list --out.
+    output_files: dict.fromkeys(("start", "end"), (LOOKUPS, COMPUTING)),  # They list --out.
     axis: dict.fromkeys(("start", "save", "end"), (READS, WRITES, COMPUTING)),
 }
 

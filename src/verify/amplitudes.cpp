@@ -131,10 +131,8 @@ std::uint64_t Amplitudes::fire_all() const {
   std::vector<double> ranges(highs_.size());
   std::ranges::transform(highs_, lows_, ranges.begin(), std::minus{});
   trial_->from_rest([&] { trial_->advance(ranges); });
-  const comm::Communicator& comm = *trial_->subject().comm;
-  return comm.all_reduce(
-      Certificates::key_of(comm.rank(), trial_->state().digest(), projections_, scales()),
-      MPI_BXOR);
+  return trial_->subject().certificates->key_on_any_ranks(
+      share_of_digest(trial_->state()), {Certificates::key_of(projections_, scales())});
 }
 
 bool Amplitudes::only_add(const LocalSteps& steps, double probe_energy) const {

@@ -72,12 +72,25 @@ std::uint64_t digest_of_build() {
   return Certificates::key_of(digests);
 }
 
+std::uint64_t own_build() {
+  static const std::uint64_t kBuild = digest_of_build();
+  return kBuild;
+}
+
 }  // namespace
 
 std::uint64_t Certificates::whole_key(const std::string& name, std::uint64_t key) const {
-  static const std::uint64_t kBuild = digest_of_build();
-  return comm_->all_reduce(key_of(name, key, kBuild, settings_, comm_->rank(), comm_->size()),
+  return comm_->all_reduce(key_of(name, key, own_build(), settings_, comm_->rank(), comm_->size()),
                            MPI_BXOR);
+}
+
+std::uint64_t Certificates::key_on_any_ranks(std::uint64_t share,
+                                             std::initializer_list<std::uint64_t> common) const {
+  std::vector extremes{own_build(), ~own_build()};
+  for (const std::uint64_t key : common) extremes.insert(extremes.end(), {key, ~key});
+  comm::Reduction::together({comm_->start_all_reduce(std::span(extremes), MPI_MAX),
+                             comm_->start_all_reduce(std::span(&share, 1), MPI_BXOR)});
+  return key_of(share, extremes);
 }
 
 const std::vector<int>& Certificates::machines() {

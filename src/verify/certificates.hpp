@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <initializer_list>
 #include <optional>
 #include <string>
 #include <vector>
@@ -34,6 +35,11 @@ class Certificates {
 
   /// With every rank's key and build. Collective.
   [[nodiscard]] std::uint64_t whole_key(const std::string& name, std::uint64_t key) const;
+
+  /// A key that is the same on any number of ranks, if their `share`s have the same exclusive or,
+  /// and they have the same few builds and `common` keys among them. Collective.
+  [[nodiscard]] std::uint64_t key_on_any_ranks(std::uint64_t share,
+                                               std::initializer_list<std::uint64_t> common) const;
 
   /// All ranks get one, or none does.
   template <class Certificate>

@@ -400,8 +400,8 @@ SolverSignature::SolverSignature(Trial& trial, Recipe recipe, std::vector<double
     recipe_.samples_probes =
         recipe_.linear && (recipe_.receivers == 0 || experiment.samples_only_probes(trial));
   };
-  trial.stage("bits", take_bits, recipe_.step_bits, recipe_.receiver_bits, recipe_.receivers,
-              recipe_.samples_probes);
+  trial.stage_on_any_boxes("bits", take_bits, recipe_.step_bits, recipe_.receiver_bits,
+                           recipe_.receivers, recipe_.samples_probes);
   step_bits_ = recipe_.step_bits;
   recipe_.by_colours = recipe_.samples_probes;
   if (recipe_.linear) {

@@ -188,7 +188,8 @@ class StepAnalysis {
           local_, std::reduce(findings_->shares.begin(), findings_->shares.end()));
     };
     if (linear_)
-      trial_->stage("sources", test_sources, forces_anyway, findings_->linear_in_sources);
+      trial_->stage_on_any_boxes("sources", test_sources, forces_anyway,
+                                 findings_->linear_in_sources);
     if (forces_anyway) signature_.silence = {};
     signature_.amplitudes_suffice =
         findings_->linear_in_sources || (!affine_ && amplitudes.empty());
@@ -199,7 +200,7 @@ class StepAnalysis {
       auto& marks = signature_.of_amplitudes;
       const Identity* stored = plan_->stored;
       if (stored != nullptr && !stored->hears_all_sends) local_.keep_onsets_apart();
-      trial_->stage(
+      trial_->stage_on_any_boxes(
           "sources' marks", [&] { marks = amplitudes.mark(local_, signature_.scales); }, marks);
       if (stored != nullptr && stored->by_amplitudes &&
           (stored->scales != signature_.scales || has_missed_sources(*stored))) {

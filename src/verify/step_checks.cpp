@@ -90,10 +90,13 @@ Sketch StepChecks::take_typical_answer(Rung* rung) {
 void StepChecks::open_passed_stages() {
   const Subject& subject = trial_->subject();
   if (!subject.stages->wants_solver()) return;
-  subject.stages->open(Certificates::key_of(
-      state_->digest(), state_->layout(), trial_->sample(), subject.solver->traces.receivers,
+  std::uint64_t answer = share_of_digest(*state_);
+  for (std::size_t ear = 0; const double sample : trial_->sample())
+    answer ^= Certificates::key_of(subject.solver->traces.receivers[ear++], sample + 0.0);
+  const auto traits = Certificates::key_of(
       start_largest_, identity_->sizes, identity_->amplitude, findings_->amplitude,
-      findings_->outputs, subject.last_step, subject.budget_steps, subject.tolerance));
+      findings_->outputs, subject.last_step, subject.budget_steps, subject.tolerance);
+  subject.stages->open(answer, traits, state_->layout());
 }
 
 void StepChecks::load_start() {

@@ -107,6 +107,12 @@ class Trial {
     return is_taken;
   }
 
+  /// The same for one that also serves a restart on other boxes.
+  template <class Work>
+  void stage_on_any_boxes(const std::string& name, const Work& work, auto&... results) {
+    subject_.stages->on_any_boxes([&] { stage(name, work, results...); });
+  }
+
   /// For a list of `count` test steps. Each few are a stage, whose results `work(first, end)`
   /// gives.
   template <class Work>

@@ -61,7 +61,8 @@ from mpi4py import MPI
 comm, life, edit = MPI.COMM_WORLD, int(os.environ["LIFE"]), os.environ["EDIT"]
 machine = f"m{int(os.environ['SBX_JOB_START']) + comm.rank}"
 os.environ.update(SBX_MACHINE=machine, SBX_STORE=f"{sys.argv[1]}/{machine}")
-grid, box = (18, 18, 8), ((6 * comm.rank, 0, 0), (6, 18, 8))
+width = 18 // comm.size
+grid, box = (18, 18, 8), ((width * comm.rank, 0, 0), (width, 18, 8))
 a, b, calls = np.zeros(box[1]), np.zeros(box[1]), 0
 onsets, gains = np.minimum(np.arange(240), 31), np.ones(240)
 gains[-3] = edit != "idle"
@@ -72,7 +73,8 @@ def advance(amplitudes):
     if calls == life:
         raise ConnectionError
     a[...], b[...] = 0.8 * a + 0.6 * b, 0.8 * b - 0.6 * a
-    b.reshape(-1)[:80] += (gains * amplitudes)[comm.rank::3]
+    forces = np.pad(gains * amplitudes, (0, 84)).reshape(18, 18)
+    b[..., 0] += forces[width * comm.rank:][:width]
 
 def end(step):
     raise EOFError
@@ -97,11 +99,11 @@ class End(NamedTuple):
 
 
 def start(folder: Path, number: int, life: int = 0, edit: str = "", job: str = "job",
-          program: str = PROGRAM) -> End | None:
+          program: str = PROGRAM, ranks: int = 3) -> End | None:
     """It fails in test step `life`. Rank 0's machine is then lost, and the others move up."""
     shutil.rmtree(folder / f"m{number - 1}", ignore_errors=True)
     env = {"SBX_JOB": job, "SBX_JOB_START": str(number), "LIFE": str(life), "EDIT": edit}
-    result = json.loads(mpirun([PYTHON, "-c", program, folder], (1, 1, 1), env=env).stdout)
+    result = json.loads(mpirun([PYTHON, "-c", program, folder], (1,) * ranks, env=env).stdout)
     return End(*result) if result else None
 
 
@@ -144,8 +146,19 @@ def test_the_checks_of_many_sources_end_though_no_start_lasts_for_a_fifth(tmp_pa
     assert any(start(tmp_path, n, life=life, program=MANY_SOURCES) for n in range(1, 14))
 
 
+def test_a_restart_on_other_boxes_does_not_test_the_sources_again(tmp_path: Path) -> None:
+    assert not start(tmp_path, 1, life=300, program=MANY_SOURCES)
+    end = start(tmp_path, 2, program=MANY_SOURCES, ranks=2)
+    assert end and end.test_steps < 150
+
+
 @pytest.mark.parametrize("life", [100, 240])
 def test_a_restart_finds_a_source_that_does_nothing(tmp_path: Path, life: int) -> None:
     """The first start fails before or after that source. The second must then sweep all steps."""
     assert not start(tmp_path, 1, life=life, edit="idle", program=MANY_SOURCES)
-    assert not start(tmp_path, 2, life=1000, edit="idle", program=MANY_SOURCES)
+    assert not start(tmp_path, 2, life=1000, edit="idle", program=MANY_SOURCES, ranks=2)
+
+
+def test_a_source_that_has_become_idle_is_found_on_other_boxes(tmp_path: Path) -> None:
+    assert not start(tmp_path, 1, life=300, program=MANY_SOURCES)
+    assert not start(tmp_path, 2, life=1000, edit="idle", program=MANY_SOURCES, ranks=2)

@@ -6,6 +6,7 @@
 #include <set>
 #include <tuple>
 
+#include "store/event.hpp"
 #include "store/store.hpp"
 
 namespace report {
@@ -46,7 +47,7 @@ std::vector<json> read_events(const std::set<fs::path>& stores, Saves saves) {
     std::ifstream file(store / sbx::checkpoint::kEventsName);
     for (std::string line; std::getline(file, line);) {
       // A crash may have cut a line short.
-      auto event = json::parse(line, nullptr, false);
+      auto event = json::parse(sbx::checkpoint::after_zeros(line), nullptr, false);
       if (!event.is_object() || !event["time"].is_number()) continue;
       if (!is_milestone(event["event"]) && !is_result(event["event"])) continue;
       auto& kept =

@@ -72,8 +72,8 @@ def differences(counts: list[int]) -> list[int]:
 
 
 def short_events(folder: Path) -> str:
-    lines = (line for file in folder.glob("store/**/events.jsonl")
-             for line in file.read_text().split("\n")[:-1])
+    lines = (line.rpartition("\0")[2] for file in folder.glob("store/**/events.jsonl")
+             for line in file.read_text().split("\n")[:-1] if not line.endswith("\0"))
     return "".join(json.dumps({"time": round(event["time"], 2),
                                **{key: event[key] for key in ("event", "step", "incarnation")}})
                    + "\n" for event in map(json.loads, lines) if event["event"] not in LONG_EVENTS)

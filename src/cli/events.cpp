@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "store/event.hpp"
 #include "store/store.hpp"
 
 namespace sbx::cli {
@@ -11,7 +12,7 @@ std::vector<Json> events_of(const std::filesystem::path& store, std::streamoff b
   log.seekg(std::max<std::streamoff>(std::streamoff(log.tellg()) - bytes, 0));
   std::vector<Json> events;
   for (std::string line; std::getline(log, line);) {
-    Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+    Json event = Json::parse(checkpoint::after_zeros(line), nullptr, /*allow_exceptions=*/false);
     if (event.contains("event") && event.contains("step")) events.push_back(std::move(event));
   }
   return events;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <string_view>
 #include <tuple>
 
 namespace sbx::checkpoint {
@@ -28,5 +29,10 @@ class Event {
   std::int64_t step_ = 0;
   std::string details_;
 };
+
+/// A power cut can leave zeros in place of some lines, and the next event then follows them.
+inline std::string_view after_zeros(std::string_view line) {
+  return line.substr(line.rfind('\0') + 1);
+}
 
 }  // namespace sbx::checkpoint

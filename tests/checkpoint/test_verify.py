@@ -131,6 +131,14 @@ def test_status_forgets_the_nodes_of_an_earlier_job(site: Path) -> None:
     assert sbx("status", "stores")[0]["state"] == "failed"
 
 
+def test_the_tools_see_events_that_follow_the_zeros_of_a_power_cut(site: Path) -> None:
+    solve(site, "shot", "stores", steps=10)
+    before = sbx("status", "stores")
+    for log in site.glob("stores/**/events.jsonl"):
+        log.write_bytes(b"".join(bytes(30) + line for line in log.read_bytes().splitlines(True)))
+    assert [one["saved_step"] for one in sbx("status", "stores")] == [10] * len(before)
+
+
 def test_the_roster_of_a_machine_that_has_left_does_not_count(site: Path) -> None:
     solve(site, "shot", "stores", steps=10)
     next(site.glob("stores/m2/**/roster")).write_bytes(b"cut")

@@ -43,7 +43,7 @@ def read_events(files: Iterable[Path], verdict: Verdict) -> list[Event]:
         # A power loss may cut the last line short, or leave zeros in place of some.
         for line in file.read_text(errors="replace").split("\n")[:-1]:
             try:
-                event = json.loads(line)
+                event = json.loads(line.rpartition("\0")[2])
                 float(event["time"])
                 events.setdefault(identity(event), event)
             except (ValueError, KeyError):

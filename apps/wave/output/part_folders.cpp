@@ -117,10 +117,10 @@ Tiling PartFolders::open(std::int64_t step, const std::string& origin, bool is_n
   const std::string prefix =
       prefix_of(step) + team_.broadcast(Draft::key_of(origin.empty() ? start_ : origin));
   const std::string found = is_new ? "" : find_tiling(prefix);
-  Tiling tiling =
-      found.empty() ? Tiling{fmt::format("{}-{}-{}{}", prefix, start_, ++names_given_, kSuffix),
-                             std::move(boxes)}
-                    : tiling_in(found);
+  Tiling tiling = found.empty()
+                      ? Tiling{fmt::format("{}-{}-{}{}", prefix, start_, ++names_given_, kSuffix),
+                               std::move(boxes)}
+                      : tiling_in(found);
   known_.insert(tiling.folder);
   // Before the writing, or the parts of steps that were taken again would fill the disk.
   tidy(prefix_of(step), tiling.folder);

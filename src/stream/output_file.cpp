@@ -28,7 +28,7 @@ constexpr std::int64_t kBlockBytes = 1 << 20;
 }  // namespace
 
 OutputFile::OutputFile(fs::path path, std::int64_t header_bytes)
-    : path_(std::move(path)), header_bytes_(header_bytes) {
+    : path_(std::move(path)), header_bytes_(header_bytes), handover_(path_, header_bytes) {
   const std::string prefix = checkpoint::stream_note_of(path_).filename().string() + '-';
   std::error_code ignored;
   replaces_ = fs::exists(path_, ignored);
@@ -42,6 +42,7 @@ OutputFile::OutputFile(fs::path path, std::int64_t header_bytes)
 }
 
 OutputFile::~OutputFile() {
+  if (old_ >= 0) ::close(old_);
   if (descriptor_ < 0) return;
   ::close(descriptor_);
   if (!draft_.empty()) ::unlink(draft_.c_str());
@@ -68,8 +69,27 @@ bool OutputFile::check(bool has_succeeded, const char* verb) {
   return failure_.empty();
 }
 
+// The last sum and the bytes after it show that the file has the steps that were restored.
+bool OutputFile::go_on_in_old_file(std::int64_t size, std::uint64_t expected) {
+  old_ = ::open(path_.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK);
+  if (old_ < 0) return false;
+  old_end_ = header_bytes_ + size;
+  std::vector<std::byte> rest(size % kBlockBytes);
+  if (auto sums = handover_.read(old_, size / kBlockBytes);
+      sums && read_at(old_, old_end_ - std::ssize(rest), rest) == std::ssize(rest)) {
+    const std::uint64_t sum = sums->empty() ? 0 : sums->back();
+    if ((rest.empty() ? sum : base::checksum(rest, sum)) == expected) {
+      sums_ = std::move(*sums);
+      return true;
+    }
+  }
+  ::close(std::exchange(old_, -1));
+  return false;
+}
+
 // The copy is tested and not the old file, which an earlier start may still change.
 bool OutputFile::take_over(std::int64_t size, std::uint64_t expected) {
+  if (go_on_in_old_file(size, expected)) return true;
   const int old = ::open(path_.c_str(), O_RDONLY | O_CLOEXEC);
   if (old < 0) return false;
   off_t from = header_bytes_;
@@ -83,14 +103,33 @@ bool OutputFile::take_over(std::int64_t size, std::uint64_t expected) {
   }
   ::close(old);
   if (to == end && checksum(size) == expected) return true;
-  summed_bytes_ = 0;
-  sum_ = 0;
+  sums_.clear();
   return false;
 }
 
-// Of two runs that both found no file, only one can make the link. Some disks have no links.
-void OutputFile::publish() {
+void OutputFile::publish(bool hands_over) {
   if (!failure_.empty()) return;
+  old_ >= 0 ? publish_in_old_file() : publish_new_file();
+  if (hands_over && failure_.empty()) handover_.begin();
+  rest();
+}
+
+// The draft has only the header.
+void OutputFile::publish_in_old_file() {
+  std::vector<std::byte> header(header_bytes_);
+  errno = ENODATA;
+  check(read_at(descriptor_, 0, header) == header_bytes_, "read");
+  ::close(std::exchange(descriptor_, std::exchange(old_, -1)));
+  ::unlink(std::exchange(draft_, {}).c_str());
+  if (check(::ftruncate(descriptor_, old_end_) == 0, "cut")) write(0, header);
+}
+
+void OutputFile::rest() {
+  if (failure_.empty()) handover_.after_change(descriptor_, sums_);
+}
+
+// Of two runs that both found no file, only one can make the link. Some disks have no links.
+void OutputFile::publish_new_file() {
   if (!replaces_ && ::link(draft_.c_str(), path_.c_str()) != 0 && errno == EEXIST) {
     // The note may be this run's, whose restart would then replace the other's file.
     ::unlink(checkpoint::stream_note_of(path_).c_str());
@@ -103,21 +142,22 @@ void OutputFile::publish() {
 }
 
 void OutputFile::write(std::int64_t offset, std::span<const std::byte> bytes) {
+  handover_.before_change(descriptor_);
   if (failure_.empty()) check(writer_.write(descriptor_, offset, bytes), "write");
 }
 
 std::uint64_t OutputFile::checksum(std::int64_t size) {
   std::vector<std::byte> block;
-  while (summed_bytes_ < size) {
-    block.resize(std::min(kBlockBytes, size - summed_bytes_));
+  std::uint64_t sum = sums_.empty() ? 0 : sums_.back();
+  for (auto summed = kBlockBytes * std::ssize(sums_); summed < size; summed += kBlockBytes) {
+    block.resize(std::min(kBlockBytes, size - summed));
     errno = ENODATA;  // For a file that something else has cut short.
-    const auto got = read_at(descriptor_, header_bytes_ + summed_bytes_, block);
+    const auto got = read_at(descriptor_, header_bytes_ + summed, block);
     if (!check(got == std::ssize(block), "read")) return 0;
-    if (std::ssize(block) < kBlockBytes) return base::checksum(block, sum_);
-    sum_ = base::checksum(block, sum_);
-    summed_bytes_ += kBlockBytes;
+    if (std::ssize(block) < kBlockBytes) return base::checksum(block, sum);
+    sums_.push_back(sum = base::checksum(block, sum));
   }
-  return sum_;
+  return sum;
 }
 
 void OutputFile::sync() {

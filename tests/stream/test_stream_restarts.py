@@ -1,5 +1,7 @@
 """Whatever breaks a run, its stream is the file of an unbroken one."""
+import fcntl
 import json
+import os
 import shutil
 from pathlib import Path
 from typing import Any
@@ -11,6 +13,7 @@ from tests.checkpoint.folders import sbx, start
 from tests.support.mpirun import BUILD, PYTHON, ROOT, mpirun, needs_open_mpi, run
 
 pytestmark = needs_open_mpi
+WIDE = 500_000  # Seven such frames fill some blocks of the checksum.
 # Each rank is a machine, and they divide the last axis. Every tenth step is saved. In step
 # `kills_at`, rank 0's machine dies with its disk.
 PROGRAM = """if True:
@@ -28,6 +31,12 @@ PROGRAM = """if True:
     def write(n):
         if n % 4 == 3:
             return
+        if job.get("wide") and n < 10:
+            movie.append(n, bytes([n]) * job["wide"])
+        if n == job.get("edits_at") and comm.rank == 0:
+            with open(folder / "film/movie", "r+b") as file:
+                file.seek(2000)
+                file.write(b"edit")
         movie.append(n, "step" * n if comm.rank == n % comm.size else None)
         movie.append_field(n, u, *where)
         movie.append_parts(n, np.split(n * np.arange(6), comm.size)[comm.rank])
@@ -81,9 +90,10 @@ TWO_PASSES = """
         movie.append(movie.TRAILER, "end")"""
 
 
-def unbroken(steps: int) -> bytes:
+def unbroken(steps: int, wide: int = 0) -> bytes:
     u = np.arange(36.0)
-    frames = (b"step" * n + (u + n).tobytes() + (n * np.arange(6)).tobytes()
+    frames = (bytes([n]) * wide * (n < 10)
+              + b"step" * n + (u + n).tobytes() + (n * np.arange(6)).tobytes()
               for n in range(1, steps + 1) if n % 4 != 3)
     return b"h" * steps + u.tobytes() + b"".join(frames) + b"end"
 
@@ -121,6 +131,37 @@ def test_an_earlier_start_cannot_write_into_the_file(tmp_path: Path) -> None:
         go(tmp_path)
         of_paused_start.write(b"late")
     assert (tmp_path / "out/film/movie").read_bytes() == unbroken(60)
+
+
+def has_leases(folder: Path) -> bool:
+    with open(folder / "probe", "w") as file:
+        try:
+            return fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK) == 0
+        except OSError:
+            return False
+
+
+def test_a_restart_goes_on_in_the_same_file(tmp_path: Path) -> None:
+    if not has_leases(tmp_path):
+        pytest.skip("this disk cannot tell whether a file is open")
+    go(tmp_path, 75, wide=WIDE, stops_at=12)
+    # A descriptor that cannot read or write keeps the inode's number from being used again.
+    first = os.open(tmp_path / "out/film/movie", os.O_PATH)
+    go(tmp_path, 70, 3, wide=WIDE, fails_at=54)
+    for _ in range(2):
+        assert go(tmp_path, machines=3, wide=WIDE) == unbroken(60, WIDE)
+        assert os.path.samestat(os.fstat(first), os.stat(tmp_path / "out/film/movie"))
+    os.close(first)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_restart_mends_an_edit_far_from_the_end(tmp_path: Path, is_running: bool) -> None:
+    go(tmp_path, 75, wide=WIDE, stops_at=32, edits_at=21 * is_running)
+    if not is_running:
+        with open(tmp_path / "out/film/movie", "r+b") as file:
+            file.seek(2000)
+            file.write(b"edit")
+    assert go(tmp_path, wide=WIDE) == unbroken(60, WIDE)
 
 
 def test_the_archive_alone_gives_the_file(tmp_path: Path) -> None:

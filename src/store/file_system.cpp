@@ -78,22 +78,18 @@ class PosixFileSystem final : public FileSystem {
   explicit PosixFileSystem(Path store) : store_(std::move(store)) {}
 
   std::vector<std::string> list(const Path& folder) override {
-    return list_slowly(folder, [] {});
+    std::vector<std::string> names;
+    for_each_name(folder, [&](std::string name) { names.push_back(std::move(name)); });
+    return names;
   }
 
-  std::vector<std::string> list_slowly(const Path& folder,
-                                       const std::function<void()>& on_name) override {
+  void for_each_name(const Path& folder, const std::function<void(std::string)>& visit) override {
     std::error_code error;
     const fs::directory_iterator entries(folder, error);
     if (error && !is_gone(settled(error, folder))) {
       throw std::system_error(error, "cannot list " + folder.string());
     }
-    std::vector<std::string> names;
-    for (const auto& entry : entries) {
-      names.push_back(entry.path().filename());
-      on_name();
-    }
-    return names;
+    for (const auto& entry : entries) visit(entry.path().filename());
   }
 
   std::vector<std::byte> read(const Path& path, std::int64_t offset, std::int64_t count) override {

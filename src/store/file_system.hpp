@@ -23,10 +23,9 @@ class FileSystem {
 
   /// The names in `folder`; none if it does not exist.
   virtual std::vector<std::string> list(const Path& folder) = 0;
-  /// The same, which calls `on_name` for each as the disk gives it.
-  virtual std::vector<std::string> list_slowly(const Path& folder,
-                                               const std::function<void()>& /*on_name*/) {
-    return list(folder);
+  /// The same one by one, as the disk gives them, for a folder that may have millions.
+  virtual void for_each_name(const Path& folder, const std::function<void(std::string)>& visit) {
+    for (std::string& name : list(folder)) visit(std::move(name));
   }
   /// Fewer than `count` bytes only at the end of the file.
   virtual std::vector<std::byte> read(const Path& file, std::int64_t offset,

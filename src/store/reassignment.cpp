@@ -17,7 +17,7 @@ struct Claimed {
   std::string name;
   Incarnation owner;
   std::vector<SetId> manifests;
-  std::vector<PieceId> pieces;
+  PieceIds pieces;
   bool is_left = false;  ///< Its machine is not in the job.
   std::string log{};     ///< Its first lines, which a backup shares.
 

@@ -86,7 +86,10 @@ Inventory Store::list(const Incarnation& holder) const {
   std::set<std::string> names;
   for (const Incarnation& each : holders()) {
     if (each > holder) continue;
-    for (auto& name : files_->list(folder_of(each))) names.insert(std::move(name));
+    files_->for_each_name(folder_of(each), [&](std::string name) {
+      if (const auto piece = parse_piece_name(name)) return found.pieces.insert(*piece);
+      names.insert(std::move(name));
+    });
   }
   // Manifests come first in the order of names. With none, a record may be the only sign of a save.
   const auto read_if_sound = [&](const std::string& name) {
@@ -102,7 +105,6 @@ Inventory Store::list(const Incarnation& holder) const {
     if (const auto set = parse_list_name(name)) found.lists.push_back(*set);
     if (const auto set = parse_veto_name(name)) found.vetoes.push_back(*set);
     if (const auto set = parse_refusal_name(name)) found.refusals.push_back(*set);
-    if (const auto piece = parse_piece_name(name)) found.pieces.push_back(*piece);
     if (name == kMarkName) {
       found.mark = unseal_if_whole<Mark>(read_if_sound(name));
       if (!found.mark) found.damaged.push_back(name);
@@ -388,17 +390,17 @@ std::int64_t Store::prune(const Retention& retention, const Lease& lease) const 
   const std::set kept_pieces(retention.pieces.begin(), retention.pieces.end());
   std::vector<std::string> manifests;
   std::vector<std::string> others;
-  for (const auto& name : files_->list(own)) {
+  files_->for_each_name(own, [&](const std::string& name) {
     const auto set = parse_set_prefix(name);
-    if (!set || *set > retention.horizon) continue;
+    if (!set || *set > retention.horizon) return;
     const auto is_refused = [&](const SetId& id) { return id.step <= set->step; };
     if (parse_refusal_name(name) &&
         (kept_manifests.empty() || std::ranges::any_of(kept_manifests, is_refused)))
-      continue;
+      return;
     const bool is_manifest = parse_manifest_name(name).has_value();
     const auto& retained = is_manifest ? kept_manifests : kept_pieces;
     if (!retained.contains(*set)) (is_manifest ? manifests : others).push_back(name);
-  }
+  });
   for (const PieceId& piece : retention.surplus) others.push_back(piece_name(piece));
   std::atomic<std::int64_t> deleted = 0;
   const auto delete_all = [&](const std::vector<std::string>& names) {

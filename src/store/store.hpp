@@ -20,6 +20,7 @@
 #include "sbx/error.hpp"
 #include "store/format/records.hpp"
 #include "store/gate.hpp"
+#include "store/piece_ids.hpp"
 
 namespace sbx::checkpoint {
 
@@ -39,7 +40,7 @@ struct Inventory {
   bool has_same_stamp = false;  ///< As when `reached` was written.
   std::vector<SetId> manifests;
   std::vector<SetId> lists;
-  std::vector<PieceId> pieces;
+  PieceIds pieces;
   std::vector<SetId> vetoes;         ///< Checkpoints of a cut that another run could not read.
   std::vector<SetId> refusals;       ///< A start was refused that had saved up to that step.
   std::vector<std::string> damaged;  ///< Of the roster and the mark.

@@ -13,7 +13,15 @@ class WatchedFiles final : public FileSystem {
       : files_(&files), has_moved_(&has_moved) {}
 
   std::vector<std::string> list(const Path& folder) override {
-    return next().list_slowly(folder, [this] { next(); });
+    std::vector<std::string> names;
+    for_each_name(folder, [&](std::string name) { names.push_back(std::move(name)); });
+    return names;
+  }
+  void for_each_name(const Path& folder, const std::function<void(std::string)>& visit) override {
+    next().for_each_name(folder, [&](std::string name) {
+      next();
+      visit(std::move(name));
+    });
   }
   std::vector<std::byte> read(const Path& file, std::int64_t offset, std::int64_t count) override {
     return next().read(file, offset, count);

@@ -192,6 +192,23 @@ TEST(Branching, AFileThatCannotBeLinkedCostsNoOther) {
   EXPECT_EQ(Store(disk, "/branch").inventory().pieces.size(), 1);
 }
 
+TEST(Store, ListsThousandsOfPiecesInLittleMemory) {
+  Disk disk;
+  const Incarnation owner{1, 1};
+  const Store store(disk, "/store", owner);
+  store.claim();
+  std::vector<PieceId> stored;
+  for (const std::int64_t serial : {1, 2}) {
+    for (int rank = 0; rank < 1100; ++rank) {
+      if (rank % 7 == 3 || rank / 64 == 5) continue;
+      store.put(piece_name(stored.emplace_back(PieceId{{owner, serial, 10}, rank})), 0, Buffer(3));
+    }
+  }
+  const Buffer sent = to_bytes(store.inventory());
+  EXPECT_LT(sent.size(), stored.size());
+  EXPECT_TRUE(std::ranges::equal(from_bytes<Inventory>(sent, "inventory").pieces, stored));
+}
+
 /// The reads that a restart makes before it changes anything.
 int reads_of_a_first_look(std::uint64_t seed) {
   Schedule schedule(seed, 3, 0);

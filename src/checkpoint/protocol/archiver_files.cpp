@@ -242,7 +242,7 @@ Task<> Archiver::copy_in_waves(std::vector<std::pair<int, Order>> orders, Conten
       const double began_s = cluster_->world().now_s();
       co_await copy_wave(wave);
       note_pace(wave, cluster_->world().now_s() - began_s);
-      for (const auto& done : wave) contents.names.insert(piece_name(done.second.id));
+      for (const auto& done : wave) contents.names.insert(done.second.id);
       writers_ = std::min(2 * writers_, kMostWriters);
     }
   }
@@ -258,7 +258,7 @@ Task<> Archiver::keep_sources(std::vector<PieceSet> sets, const Contents& conten
   const Fallback none;
   const auto is_safe = [&](const Need& need) {
     return std::ssize(need.holders()) >= copies ||
-           contents.names.contains(piece_name({need.set->id, need.rank}));
+           contents.names.contains(PieceId{need.set->id, need.rank});
   };
   for (std::size_t count = 1;; count *= 2) {
     std::erase_if(needs, is_safe);

@@ -24,7 +24,7 @@ struct StoresFound : Holdings {
   /// Why the archive could not be claimed. It is among the holdings if it could be read.
   std::optional<Failure> archive_failure;
   /// By machine, the pieces in stores that could be listed but not claimed, as on a read-only disk.
-  std::map<int, std::vector<PieceId>> stranded;
+  std::map<int, PieceIds> stranded;
 };
 
 /// Whether no job can have run without these machines noticing, and none can start beside them.

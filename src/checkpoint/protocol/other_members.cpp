@@ -65,7 +65,8 @@ bool has_lone_old_piece(const StoresFound& found) {
   const std::set states(checkpoints.begin(), checkpoints.end());
   std::map<SetId, std::unordered_map<int, int>> copies;
   for (const auto& store : found.machines) {
-    for (const PieceId& piece : store ? store->pieces : std::span<const PieceId>()) {
+    if (!store) continue;
+    for (const PieceId& piece : store->pieces) {
       if (piece.set > checkpoints.front() || states.contains(piece.set)) continue;
       ++copies[piece.set][piece.rank];
     }

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "base/npy_header.hpp"
+#include "cannot_write.hpp"
 #include "cli/checkpoint_report.hpp"
 #include "cli/command.hpp"
 #include "file.hpp"
@@ -23,6 +24,7 @@
 #include "series/arrays.hpp"
 #include "series/steps.hpp"
 #include "series/stored_traces.hpp"
+#include "sorted_traces.hpp"
 #include "xdmf.hpp"
 
 namespace sbx::cli {
@@ -33,11 +35,9 @@ using checkpoint::Path;
 
 constexpr const char* kEndings = ".npy, .h5, .nc, .xdmf or .sgy";
 
-/// Unlike an error of reading, it is no reason to try an older checkpoint.
-struct CannotWrite : Error {
-  explicit CannotWrite(const Path& path)
-      : Error(Exit::halted, "cannot write in " + absolute(path).parent_path().string()) {}
-};
+/// An export holds about so many of the traces' samples at a time.
+constexpr std::int64_t kTileSide = 1 << 10;
+constexpr std::int64_t kTileSamples = kTileSide * kTileSide;
 
 enum class Format : std::uint8_t { npy, hdf5, xdmf, segy };
 
@@ -201,7 +201,7 @@ Labels labels_of_array(const series::Arrays& arrays, Geometry& geometry,
     geometry.grid = array.grid;
     for (int i = 0; i < 3; ++i) geometry.spacing_m[axis_named("xyz"[i])] = arguments.spacing_m[i];
   }
-  return labels_of(array, array.kind != StoredArray::Kind::field && !arguments.frame, order,
+  return labels_of(arrays, array, array.kind != StoredArray::Kind::field && !arguments.frame, order,
                    geometry, manifest);
 }
 
@@ -215,8 +215,9 @@ void write_array(const Path& path, Format format, series::Arrays& arrays, const 
   output.close();
 }
 
-void write_segy(const Path& path, const TraceTable& table, Geometry geometry,
-                const checkpoint::Manifest& manifest) {
+/// `table` has only the sizes of the `traces`.
+void write_segy(const Path& path, const SortedTraces& traces, const TraceTable& table,
+                Geometry geometry, const checkpoint::Manifest& manifest) {
   if (geometry.dt_s == 0) {
     throw Error(
         Exit::bad_input,
@@ -235,19 +236,38 @@ void write_segy(const Path& path, const TraceTable& table, Geometry geometry,
   for (std::size_t at = 0; at < bound.size(); at += kLine) lines.push_back(bound.substr(at, kLine));
   geometry.receivers_m.resize(table.receivers);
   const bool is_shot = has_positions && geometry.source_m;
-  try {
+  writing(path, [&] {
     wave::SegyTraces file(path, {std::move(geometry), lines, 1, is_shot}, table.steps);
-    file.append(table);
+    const auto most = std::max<std::int64_t>(kTileSamples / 2 / table.steps, 1);
+    for (std::int64_t first = 0; first < table.receivers; first += most)
+      file.append(traces.table(first, std::min(most, table.receivers - first), 0, table.steps));
     file.write_file_headers();
     for (const auto& remark : file.remarks())
       fmt::print(stderr, "sbx: the traces were {}. An .h5 or .npy file has them whole\n", remark);
-  } catch (const Error&) {
-    throw CannotWrite(path);
+  });
+}
+
+/// In tiles, so that neither file is passed in short stretches.
+void write_rows(Output& output, const SortedTraces& traces, const TraceTable& table) {
+  const auto width = std::min(kTileSide, table.receivers);
+  const auto height = kTileSamples / width;
+  for (std::int64_t row = 0; row < table.steps; row += height) {
+    for (std::int64_t first = 0; first < table.receivers; first += width) {
+      const TraceTable tile = traces.table(first, std::min(width, table.receivers - first), row,
+                                           std::min(height, table.steps - row));
+      const auto stretch = std::ssize(tile.samples) / (width == table.receivers ? 1 : tile.steps);
+      for (std::int64_t n = 0; n * stretch < std::ssize(tile.samples); ++n) {
+        output.write((row + n) * table.receivers + first,
+                     std::span(tile.samples).subspan(n * stretch, stretch));
+      }
+    }
   }
 }
 
-Labels write_traces(const Path& path, Format format, const TraceTable& table, Geometry geometry,
+Labels write_traces(const Path& path, Format format, const Catalog& catalog, Geometry geometry,
                     const checkpoint::Manifest& manifest) {
+  SortedTraces traces(path.string() + ".sorted", manifest.id().step);
+  const TraceTable table = series::load_traces(catalog, manifest, traces);
   if (const auto given = std::ssize(geometry.receivers_m); given > 0 && given != table.receivers) {
     fmt::print(stderr,
                "sbx: the positions are left out, since the program has described {} receivers and "
@@ -257,10 +277,10 @@ Labels write_traces(const Path& path, Format format, const TraceTable& table, Ge
   }
   Labels labels = labels_of(table, geometry, manifest);
   if (format == Format::segy) {
-    write_segy(path, table, std::move(geometry), manifest);
+    write_segy(path, traces, table, std::move(geometry), manifest);
   } else {
     Output output(path, format, labels);
-    output.write<double>(0, table.samples);
+    write_rows(output, traces, table);
     output.close();
   }
   return labels;
@@ -352,8 +372,7 @@ bool export_from(const Catalog& catalog, const Catalog::Checkpoint& checkpoint,
     const bool is_of_traces = wants_traces(arrays, arguments);
     geometry = geometry_of(catalog, manifest, arguments);
     if (is_of_traces) {
-      labels = write_traces(draft.path, arguments.format, series::read_traces(catalog, manifest),
-                            geometry, manifest);
+      labels = write_traces(draft.path, arguments.format, catalog, geometry, manifest);
     } else {
       labels = labels_of_array(arrays, geometry, manifest, arguments);
       write_array(beside ? beside->path : draft.path, arguments.format, arrays, labels);

@@ -76,14 +76,15 @@ std::string words_of_bound(const Manifest& manifest, bool of_traces) {
   return bound + " of the uncompressed run's" + (is_finished ? "" : ", pending the run's verdict");
 }
 
-Labels labels_of(const StoredArray& array, bool has_frame_axis, const std::array<int, 3>& order,
-                 const Geometry& geometry, const Manifest& manifest) {
+Labels labels_of(const series::Arrays& arrays, const StoredArray& array, bool has_frame_axis,
+                 const std::array<int, 3>& order, const Geometry& geometry,
+                 const Manifest& manifest) {
   Labels labels{.array = array, .order = order, .attributes = attributes_of_run(manifest, false)};
   const std::int64_t step = series::step_of(manifest);
   Axis times;
   if (array.kind == Kind::series) {
     const checkpoint::SeriesIndex& index = *manifest.series_named(array.name);
-    add_storage(labels.attributes, index.norm, index.bound);
+    add_storage(labels.attributes, index.norm, arrays.bound_of(array));
     if (index.floor > 0) labels.attributes.push_back({"storage_floor", index.floor});
     times = time_axis(array.frames, geometry);
     times.push_back({array.name + "_steps", "", array.frames});

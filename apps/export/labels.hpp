@@ -8,6 +8,7 @@
 
 #include "sbx/geometry.hpp"
 #include "sbx/reader.hpp"
+#include "series/arrays.hpp"
 #include "store/format/records.hpp"
 
 namespace sbx::cli {
@@ -38,8 +39,9 @@ struct Labels {
 };
 
 /// `has_frame_axis` is false for a field, and for one frame of a series.
-Labels labels_of(const StoredArray& array, bool has_frame_axis, const std::array<int, 3>& order,
-                 const Geometry& geometry, const checkpoint::Manifest& manifest);
+Labels labels_of(const series::Arrays& arrays, const StoredArray& array, bool has_frame_axis,
+                 const std::array<int, 3>& order, const Geometry& geometry,
+                 const checkpoint::Manifest& manifest);
 Labels labels_of(const TraceTable& traces, const Geometry& geometry,
                  const checkpoint::Manifest& manifest);
 

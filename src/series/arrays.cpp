@@ -4,6 +4,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <numbers>
+#include <set>
 
 #include "codec/field/field_codec.hpp"
 #include "sbx/complex.hpp"
@@ -125,6 +127,24 @@ std::vector<Box> Arrays::boxes(const std::string& name, std::int64_t frame) cons
     box.extent[2] /= reals;
   }
   return all;
+}
+
+// Up to 0.7 each real of a complex value had the whole of an absolute bound.
+double Arrays::bound_of(const StoredArray& series) const {
+  const checkpoint::SeriesIndex& index = *manifest_->series_named(series.name);
+  if (!series.is_complex || index.norm != Norm::absolute) return index.bound;
+  double most = 0;
+  std::set<const checkpoint::PieceSet*> seen;
+  for (const std::int64_t frame : series.frames) {
+    const auto [set, item, number] = locate(series.name, frame);
+    if (!seen.insert(set).second) continue;
+    for (int p = 0; p < std::ssize(set->pieces); ++p) {
+      if (volume(set->pieces[p].boxes[item].extent) == 0) continue;
+      const codec::FramesDecoder piece(catalog_->section(*set, item, p), index.item.grid);
+      most = std::max(most, piece.max_error());
+    }
+  }
+  return most > index.bound / std::numbers::sqrt2 ? index.bound * std::numbers::sqrt2 : index.bound;
 }
 
 template <class T>

@@ -20,6 +20,9 @@ class Arrays {
   /// Those of the frame's pieces.
   std::vector<Box> boxes(const std::string& name, std::int64_t frame) const;
 
+  /// What storing has added to these frames of a series, in its norm. It may read their pieces.
+  double bound_of(const StoredArray& series) const;
+
   /// Throws `Exit::halted` if a piece has no good copy.
   template <class T>
   void read(const std::string& name, std::int64_t frame, const Box& box, std::span<T> values);

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
+#include <utility>
 
 #include "base/environment.hpp"
 #include "codec/field/field_codec.hpp"
@@ -34,10 +36,44 @@ template <class Visit>
 void for_each_record(const checkpoint::Catalog& catalog, const checkpoint::Manifest& manifest,
                      const char* name, const Visit& visit) {
   for (const auto& [set, item, piece] : pieces_of(manifest, name)) {
+    // It is a list of buffers, which are too large to copy.
     const Buffer section = codec::unpack_bytes(catalog.section(*set, item, piece));
-    std::ranges::for_each(checkpoint::from_bytes<std::vector<Buffer>>(section, "traces"), visit);
+    base::ByteReader in(section, "traces");
+    for (auto count = in.get_varint(); count > 0; --count) visit(in.get_bytes(in.get_varint()));
+    if (!in.rest().empty()) in.fail("bytes follow their end");
   }
 }
+
+/// Calls `visit(receiver, first_step, samples)` for each receiver of each segment.
+template <class Visit>
+void for_each_stretch(std::span<const std::byte> segments, const Visit& visit) {
+  std::vector<double> samples;
+  for (base::ByteReader in(segments, "traces"); !in.rest().empty();) {
+    const run::Segment segment(in);
+    segment.for_each([&](std::int64_t receiver, std::int64_t /*step*/, double sample) {
+      samples.push_back(sample);
+      if (std::ssize(samples) < segment.steps()) return;
+      visit(receiver, segment.first_step(), std::span<const double>(samples));
+      samples.clear();
+    });
+  }
+}
+
+class InMemory final : public TraceSink {
+ public:
+  void put(std::int64_t receiver, std::int64_t first_step,
+           std::span<const double> samples) override {
+    auto& trace = traces[receiver];
+    trace.resize(std::max<std::size_t>(trace.size(), first_step + samples.size()));
+    std::ranges::copy(samples, trace.begin() + first_step);
+  }
+  void get(std::int64_t receiver, std::int64_t first_step,
+           std::span<double> samples) const override {
+    std::copy_n(traces.at(receiver).begin() + first_step, samples.size(), samples.begin());
+  }
+
+  std::map<std::int64_t, std::vector<double>> traces;
+};
 
 /// Release 0.5 of sbx-wave added terms only to its files, and its stores do not say whether it had.
 /// `SBX_RAW_TRACES` reads such a store's traces anyway. It is off since they have been 11% wrong
@@ -57,21 +93,23 @@ void require_no_lost_terms(const checkpoint::Manifest& manifest) {
 }
 
 void add_known_terms(const checkpoint::Catalog& catalog, const checkpoint::Manifest& manifest,
-                     TraceTable& table) {
+                     const TraceTable& table, bool is_float32, TraceSink& sink) {
   if (pieces_of(manifest, run::kKnownTermsItem).empty()) return require_no_lost_terms(manifest);
-  const bool is_float32 = std::ranges::all_of(table.samples, run::fits_a_float);
   std::int64_t covered = 0;
-  for_each_record(catalog, manifest, run::kKnownTermsItem, [&](const Buffer& record) {
+  for_each_record(catalog, manifest, run::kKnownTermsItem, [&](auto record) {
     const run::KnownTerms terms(record);
     covered = std::max(covered, terms.end);
-    for (const run::Segment& segment : run::read_segments(terms.segments)) {
-      segment.for_each([&](std::int64_t receiver, std::int64_t row, double term) {
-        if (receiver >= table.receivers || row >= table.steps)
-          throw Error(Exit::halted, "a known term lies outside the traces");
-        double& sample = table.samples[row * table.receivers + receiver];
-        sample = is_float32 ? static_cast<float>(sample + term) : sample + term;
-      });
-    }
+    for_each_stretch(terms.segments, [&](auto receiver, auto first_step, auto added) {
+      if (receiver >= table.receivers || first_step + std::ssize(added) > table.steps)
+        throw Error(Exit::halted, "a known term lies outside the traces");
+      std::vector<double> samples(added.size());
+      sink.get(receiver, first_step, samples);
+      for (auto term = added.begin(); double& sample : samples) {
+        sample += *term++;
+        if (is_float32) sample = static_cast<float>(sample);
+      }
+      sink.put(receiver, first_step, samples);
+    });
   });
   if (covered == table.steps) return;
   throw Error(Exit::bad_input,
@@ -85,30 +123,39 @@ bool has_traces(const checkpoint::Manifest& manifest) {
   return !pieces_of(manifest, run::kTracesItem).empty();
 }
 
-TraceTable read_traces(const checkpoint::Catalog& catalog, const checkpoint::Manifest& manifest) {
-  std::vector<run::Segment> segments;
-  for_each_record(catalog, manifest, run::kTracesItem, [&](const Buffer& record) {
-    std::ranges::move(run::read_segments(record), std::back_inserter(segments));
-  });
+TraceTable load_traces(const checkpoint::Catalog& catalog, const checkpoint::Manifest& manifest,
+                       TraceSink& sink) {
   const auto step = step_of(manifest);
-  if (segments.empty()) throw Error(Exit::bad_input, fmt::format("step {} has no traces", step));
+  const auto not_whole = fmt::format("the traces of step {} are not whole", step);
   TraceTable table;
-  std::int64_t samples = 0;
-  for (const run::Segment& segment : segments) {
-    table.steps = std::max(table.steps, segment.first_step() + segment.steps());
-    table.receivers = std::max(table.receivers, std::ranges::max(segment.receivers()) + 1);
-    samples += segment.steps() * std::ssize(segment.receivers());
-  }
-  if (samples % table.receivers != 0 || samples / table.receivers != table.steps) {
-    throw Error(Exit::halted, fmt::format("the traces of step {} are not whole", step));
-  }
-  table.samples.resize(samples);
-  for (const run::Segment& segment : segments) {
-    segment.for_each([&](std::int64_t receiver, std::int64_t row, double sample) {
-      table.samples[row * table.receivers + receiver] = sample;
+  std::vector<std::int64_t> counts;
+  bool is_float32 = true;
+  for_each_record(catalog, manifest, run::kTracesItem, [&](auto record) {
+    for_each_stretch(record, [&](auto receiver, auto first_step, auto samples) {
+      table.steps = std::max(table.steps, first_step + std::ssize(samples));
+      if (table.steps > manifest.id().step) throw Error(Exit::halted, not_whole);
+      counts.resize(std::max(std::ssize(counts), receiver + 1));
+      counts[receiver] += std::ssize(samples);
+      is_float32 = is_float32 && std::ranges::all_of(samples, run::fits_a_float);
+      sink.put(receiver, first_step, samples);
     });
+  });
+  table.receivers = std::ssize(counts);
+  if (counts.empty()) throw Error(Exit::bad_input, fmt::format("step {} has no traces", step));
+  if (std::ranges::count(counts, table.steps) != table.receivers)
+    throw Error(Exit::halted, not_whole);
+  add_known_terms(catalog, manifest, table, is_float32, sink);
+  return table;
+}
+
+TraceTable read_traces(const checkpoint::Catalog& catalog, const checkpoint::Manifest& manifest) {
+  InMemory sink;
+  TraceTable table = load_traces(catalog, manifest, sink);
+  table.samples.resize(table.steps * table.receivers);
+  for (auto& [receiver, trace] : sink.traces) {
+    for (std::int64_t n = 0; const double sample : std::exchange(trace, {}))
+      table.samples[n++ * table.receivers + receiver] = sample;
   }
-  add_known_terms(catalog, manifest, table);
   return table;
 }
 

@@ -58,6 +58,11 @@ PARAVIEW = """if True:
         values = mesh.GetPointData().GetArray(0)
         numbers = vtk_to_numpy(values).tolist()
         print(json.dumps([time, mesh.GetBounds(), values.GetName(), numbers]))"""
+# It runs its arguments, and prints their peak memory in kB, which begins at their parent's size.
+PEAK = """if True:
+    import resource, subprocess, sys
+    subprocess.run(sys.argv[1:], check=True)
+    print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"""
 needs_paraview = pytest.mark.skipif(
     subprocess.run([PYTHON, "-c", "import vtkmodules.vtkIOXdmf2"],
                    capture_output=True).returncode > 0,
@@ -257,3 +262,33 @@ def test_the_export_of_sbx_wave_has_the_traces_of_its_own_gather(tmp_path: Path)
         x = segyio.TraceField.GroupX
         assert np.array_equal(ours.attributes(x)[:], own.attributes(x)[:])
     assert list(labelled(out, "wave").step) == [40, 39]
+
+
+def test_a_complex_series_of_0_7_is_within_its_stated_bound(tmp_path: Path) -> None:
+    """That release stored one frame of random phases, under an absolute bound of 1e-3."""
+    run(["tar", "-C", tmp_path, "-xf",
+         Path(__file__).with_name("complex_series_of_0_7.tar.xz")])
+    export(tmp_path / "out", tmp_path / "movie.h5", "--item", "movie")
+    with pytest.importorskip("h5py").File(tmp_path / "movie.h5") as file:
+        error = abs(file["movie"][0] - np.load(tmp_path / "truth.npy")).max()
+        assert 1e-3 < error <= file["movie"].attrs["storage_bound"] < 1.42e-3
+
+
+def test_an_export_holds_only_some_of_the_traces(tmp_path: Path) -> None:
+    out, receivers, steps = tmp_path / "out", 2500, 4000
+    keys = solver.small_shot(
+        steps=steps, checkpoint_every_steps=500, positions="exact", dt_s=0.001, precision="float64",
+        receivers_m=[[n % 300 + 0.5, n % 77 + 100.0, 90.0] for n in range(receivers)])
+    solver.solve(solver.write_run(tmp_path, keys), out, [2])
+
+    def peak_bytes(*words: str | Path) -> int:
+        return 1024 * int(run([PYTHON, "-Sc", PEAK, BUILD / "bin/sbx", *words]).stdout.split()[-1])
+
+    idle = peak_bytes("ls", out)
+    for name in "all.npy", "all.sgy":
+        peak = peak_bytes("export", out, "--item", "traces", "--out", tmp_path / name)
+        assert peak - idle < 8 * receivers * steps
+    assert np.array_equal(np.load(tmp_path / "all.npy"), np.load(out / "traces.npy"))
+    with segyio.open(tmp_path / "all.sgy", ignore_geometry=True) as file:
+        assert np.array_equal(file.trace.raw[:].T, np.load(out / "traces.npy").astype("f4"))
+    assert not list(tmp_path.glob("all.*.*"))

@@ -86,6 +86,14 @@ FramesDecoder::FramesDecoder(FramesDecoder&&) noexcept = default;
 FramesDecoder& FramesDecoder::operator=(FramesDecoder&&) noexcept = default;
 FramesDecoder::~FramesDecoder() = default;
 
+double FramesDecoder::max_error() const {
+  double most = 0;
+  for (const Entry& entry : entries_) {
+    if (entry.clip_frames == 0) most = std::max(most, inspect_field(entry.bytes).max_error);
+  }
+  return most;
+}
+
 template <class T>
 void FramesDecoder::decode(std::int64_t frame, const Box& box, std::span<T> values) {
   SBX_ASSERT(std::ssize(values) == volume(box.extent));

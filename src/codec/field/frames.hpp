@@ -51,6 +51,8 @@ class FramesDecoder {
   /// Writes the values that lie in `box`, over which `values` is dense, and leaves the rest.
   template <class T>
   void decode(std::int64_t frame, const Box& box, std::span<T> values);
+  /// The largest error that any frame declares for a real, apart from those in clips.
+  [[nodiscard]] double max_error() const;
 
  private:
   struct Entry {

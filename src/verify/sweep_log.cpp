@@ -8,6 +8,7 @@
 
 #include "base/checksum.hpp"
 #include "pulse/pulse.hpp"
+#include "verify/certificates.hpp"
 #include "verify/identity.hpp"
 
 namespace sbx::run {
@@ -29,6 +30,10 @@ bool is_same(const Swept& a, const Swept& b) {
   return a.digest == b.digest && a.order == b.order &&
          !differ(a.projection.sum, b.projection.sum,
                  kReplayShare * std::sqrt(a.projection.squares));
+}
+
+std::uint64_t kind_of(const Swept& swept) {
+  return Certificates::key_of(swept.boxes, swept.digest, swept.order, swept.sent, swept.exchanges);
 }
 
 }  // namespace
@@ -66,8 +71,12 @@ std::vector<Swept> sweep_range(const comm::Communicator& comm, std::size_t first
 }
 
 SweepLog::SweepLog(const comm::Communicator& comm, std::filesystem::path file, std::uint64_t key,
-                   std::uint64_t job)
-    : comm_(&comm), path_(comm.rank() == 0 ? std::move(file) : ""), key_(key), job_(job) {
+                   std::uint64_t job, std::uint64_t boxes)
+    : comm_(&comm),
+      path_(comm.rank() == 0 ? std::move(file) : ""),
+      key_(key),
+      job_(job),
+      boxes_(boxes) {
   std::ifstream old(path_, std::ios::binary);
   Record record;
   while (old.read(reinterpret_cast<char*>(&record), sizeof record) &&
@@ -78,33 +87,60 @@ SweepLog::SweepLog(const comm::Communicator& comm, std::filesystem::path file, s
   if (has_ended && (job == 0 || record.swept.digest != job)) noted_.clear();
   comm.broadcast(noted_, 0);
   cut(noted_.size());
+  const auto first_moved =
+      std::ranges::find_if(noted_, [=](const Swept& swept) { return swept.boxes != boxes; });
+  if (first_moved == noted_.end()) return;
+  moved_ = noted_;
+  noted_.erase(first_moved, noted_.end());
 }
 
 std::vector<Swept> SweepLog::take(Trial& trial, std::size_t count, const SweepStep& step) {
+  // The file's later lists may depend on the boxes in any way.
+  if (moved_.size() > count) {
+    moved_.resize(count);
+    shorten_file(count);
+  }
+  while (noted_.size() < moved_.size()) take_more(trial, moved_.size(), step);
+  moved_ = {};
+  stand_ins_ = {};
   const auto known = std::min(count, noted_.size() - used_);
   if (known > 0 && !repeats(known, step)) cut(used_);
   const bool leaves_steps_out = used_ == 0 && !noted_.empty();
   const auto end = used_ + count;
-  while (noted_.size() < end) {
-    const auto first = noted_.size() - used_;
-    auto more = sweep_range(*comm_, first, std::min(first + kStepsInANote, count), step);
-    // A later start must meet such a step itself.
-    const bool is_odd =
-        !trial.changed_bytes().empty() || !trial.read_series().empty() || trial.read_erased_frame();
-    if (comm_->all_reduce(is_odd ? 1 : 0, MPI_MAX) > 0) remove();
-    for (Swept& swept : more) {
-      swept.calls = trial.steps_taken();
-      write(noted_.size(), swept, key_ + noted_.size());
-      noted_.push_back(swept);
-    }
-    if (!path_.empty() && file_.flush()) pulse::judging(0, std::ssize(noted_), std::ssize(noted_));
-  }
+  while (noted_.size() < end) take_more(trial, count, step);
   const auto results = std::span(noted_).subspan(std::exchange(used_, end), count);
   if (leaves_steps_out) {
     const auto most = std::ranges::max(results, {}, &Swept::calls).calls;
     if (std::cmp_less(most, count)) tested_calls_ = most;
   }
   return {results.begin(), results.end()};
+}
+
+void SweepLog::take_more(Trial& trial, std::size_t count, const SweepStep& step) {
+  const auto first = noted_.size() - used_;
+  std::vector<std::size_t> chosen;
+  std::vector<std::size_t> stand_ins;
+  for (std::size_t i = first; i < count && chosen.size() < kStepsInANote; ++i) {
+    stand_ins.push_back(
+        moved_.empty() ? i : stand_ins_.try_emplace(kind_of(moved_[i]), i).first->second);
+    if (stand_ins.back() == i) chosen.push_back(i);
+  }
+  const auto taken =
+      sweep_range(*comm_, 0, chosen.size(), [&](std::size_t i) { return step(chosen[i]); });
+  // A later start must meet such a step itself.
+  const bool is_odd =
+      !trial.changed_bytes().empty() || !trial.read_series().empty() || trial.read_erased_frame();
+  if (comm_->any(is_odd)) remove();
+  auto next = taken.begin();
+  for (std::size_t i = first; const std::size_t stand_in : stand_ins) {
+    Swept swept = stand_in == i ? *next++ : noted_[stand_in];
+    swept.calls = moved_.empty() ? trial.steps_taken() : moved_[i].calls;
+    swept.boxes = boxes_;
+    write(noted_.size(), swept, key_ + noted_.size());
+    noted_.push_back(swept);
+    ++i;
+  }
+  if (!path_.empty() && file_.flush()) pulse::judging(0, std::ssize(noted_), std::ssize(noted_));
 }
 
 // Evenly over all of them, and over those that differ from the one before, as where a source fires.
@@ -139,6 +175,10 @@ void SweepLog::remove() {
 
 void SweepLog::cut(std::size_t count) {
   noted_.resize(count);
+  shorten_file(count);
+}
+
+void SweepLog::shorten_file(std::size_t count) {
   std::error_code ignored;
   std::filesystem::resize_file(path_, count * sizeof(Record), ignored);
 }
@@ -146,8 +186,8 @@ void SweepLog::cut(std::size_t count) {
 void SweepLog::write(std::size_t place, const Swept& swept, std::uint64_t seed) {
   if (path_.empty()) return;
   if (!file_.is_open())
-    file_.open(path_,
-               std::ios::binary | std::ios::out | (place > 0 ? std::ios::in : std::ios::trunc));
+    file_.open(path_, std::ios::binary | std::ios::out |
+                          (place > 0 || !moved_.empty() ? std::ios::in : std::ios::trunc));
   const Record record{swept, checksum_of(swept, seed)};
   file_.seekp(static_cast<std::streamoff>(place * sizeof record));
   file_.write(reinterpret_cast<const char*>(&record), sizeof record);

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <fstream>
 #include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -26,6 +27,7 @@ struct Swept {
   std::uint64_t exchanges = 0;  ///< How many it made.
   std::int64_t calls = 0;       ///< Of the step, when a start noted this.
   StepParts parts{};
+  std::uint64_t boxes = 0;  ///< A digest of those on which a start noted this.
 };
 using SweepStep = std::function<Swept(std::size_t)>;
 
@@ -37,11 +39,14 @@ std::vector<Swept> sweep_range(const comm::Communicator& comm, std::size_t first
 class SweepLog {
  public:
   /// Collective. It takes up what was noted under the same `key`, if that sweep was cut short or is
-  /// of the same `job`, which is 0 under any launcher but sbx's. Only rank 0's arguments count.
+  /// of the same `job`, which is 0 under any launcher but sbx's. Only rank 0's `file`, `key`
+  /// and `job` count.
   SweepLog(const comm::Communicator& comm, std::filesystem::path file, std::uint64_t key,
-           std::uint64_t job);
+           std::uint64_t job, std::uint64_t boxes);
 
   /// Collective. As `sweep_range` from 0, but of the steps that are noted it takes only a sample.
+  /// The first call must be for all of the run's steps. Of those that were alike on other boxes, it
+  /// takes one for all, and a sample.
   std::vector<Swept> take(Trial& trial, std::size_t count, const SweepStep& step);
   /// A clock of the step's own counts the calls of one process. If this start has left steps out,
   /// no start may have swept up to the run's last. This is then the number of calls that one has.
@@ -52,16 +57,24 @@ class SweepLog {
 
  private:
   [[nodiscard]] bool repeats(std::size_t count, const SweepStep& step) const;
+  /// Notes a few more steps from `noted_.size()` on, and all that they stand for.
+  void take_more(Trial& trial, std::size_t count, const SweepStep& step);
   /// Drops all but so many results.
   void cut(std::size_t count);
+  void shorten_file(std::size_t count);
   void write(std::size_t place, const Swept& swept, std::uint64_t seed);
 
   const comm::Communicator* comm_;
   std::filesystem::path path_;  ///< Empty but on rank 0.
   std::uint64_t key_;
   std::uint64_t job_;
+  std::uint64_t boxes_;
   std::fstream file_;
   std::vector<Swept> noted_;
+  /// The file's results by their place, if some are of other boxes. They say only which steps are
+  /// alike. `stand_ins_` has the first step of each such kind that this start has noted.
+  std::vector<Swept> moved_;
+  std::map<std::uint64_t, std::size_t> stand_ins_;
   std::size_t used_ = 0;
   std::optional<std::int64_t> tested_calls_;
 };

@@ -36,8 +36,9 @@ constexpr std::int64_t kSteps = 1000;
 
 /// A `step(n)` with a source in every step, which crashes in a given call of the checks.
 struct Hum : Pond<double> {
-  Hum(const Folder& folder, const char* fingerprint, std::int64_t fatal_call)
-      : Pond(options_of(folder, fingerprint), 12) {
+  Hum(const Folder& folder, const char* fingerprint, std::int64_t fatal_call,
+      std::int64_t shift = 0)
+      : Pond(options_of(folder, fingerprint), 12, MPI_COMM_WORLD, Norm::lossless, true, shift) {
     u = swell();
     solver.advance = nullptr;
     solver.step = [=, this](std::int64_t n) {
@@ -76,6 +77,48 @@ TEST(Sweep, GoesOnInTheNextStartAndGivesWhatAWholeOneDoes) {
   Hum again(folder, "hum", 0);
   EXPECT_NO_THROW(again.solve());
   EXPECT_GT(again.calls, kSteps);
+}
+
+/// Solves with a source that fires in the first 40 steps, in step 333, and from step `late` on.
+std::int64_t solve_with_few_kinds(const Folder& folder, const char* fingerprint,
+                                  std::int64_t fatal_call, std::int64_t shift, double pulse = 1,
+                                  std::int64_t late = kSteps) {
+  Hum hum(folder, fingerprint, fatal_call, shift);
+  hum.loudness = 0;
+  const auto bump = hum.bump(3, 3);
+  hum.solver.step = [&, swing = hum.solver.step](std::int64_t n) {
+    swing(n);
+    hum.v += (n < 40 ? ricker(n, 20, 8) : n == 333 ? pulse : n >= late ? 1 : 0) * bump;
+  };
+  hum.solve();
+  return hum.calls;
+}
+
+// A later resume sweeps all steps on one set of boxes, and holds them to what the pieces gave.
+TEST(Sweep, GoesOnThoughEachStartHasOtherBoxesAndGivesWhatAWholeOneDoes) {
+  const Folder folder;
+  for (int starts = 1;; ++starts) {
+    ASSERT_LT(starts, 10);
+    try {
+      solve_with_few_kinds(folder, "moves", 400, starts % 3);
+      EXPECT_GT(starts, 2);
+      break;
+    } catch (const std::runtime_error& crash) {
+      ASSERT_STREQ(crash.what(), "a crash");
+    }
+  }
+  EXPECT_GT(solve_with_few_kinds(folder, "moves", 0, 0), kSteps);
+  EXPECT_THAT([&] { solve_with_few_kinds(folder, "moves", 0, 0, 2); },
+              testing::ThrowsMessage<Error>(ContainsRegex("step 333")));
+}
+
+TEST(Sweep, OnOtherBoxesBeginsAgainIfStepsThatWereAlikeAreNoLonger) {
+  const auto calls_after_crash = [](const char* fingerprint, std::int64_t late) {
+    const Folder folder;
+    EXPECT_THROW(solve_with_few_kinds(folder, fingerprint, 900, 0), std::runtime_error);
+    return solve_with_few_kinds(folder, fingerprint, 0, 1, 1, late);
+  };
+  EXPECT_GT(calls_after_crash("later", 600), calls_after_crash("alike", kSteps) + 700);
 }
 
 TEST(Sweep, BeginsAgainAfterAnEditOrWithNothingToVouchForTheSolver) {

@@ -44,6 +44,8 @@ In `test_passed_stages.py` no start lasts for over two fifths of the checks, eve
 
 ## What is not split
 
+The tests of the sources [were split later](checks-that-go-on.md), and now serve other boxes too.
+
 | Part | Why |
 | --- | --- |
 | One array's six marking steps, 37 s on 128 machines | What lies between them is a norm for every node, up to two states. To keep that on two machines costs about a step each time, and memory that the lab's ranks lack |

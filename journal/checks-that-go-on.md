@@ -1,6 +1,6 @@
 # Checks that go on where they were
 
-Written by a model. The code is `passed_stages`, `held_state` and `verdict/legs` in `src/verify`. It follows [the first design](checks-outlast-a-machine.md).
+Written by a model. The code is `passed_stages`, `sweep_log`, `held_state` and `verdict/legs` in `src/verify`. It follows [the first design](checks-outlast-a-machine.md).
 
 ## The problem
 
@@ -39,7 +39,7 @@ So a late restart repeats 80 to 115 s, and then needs 45 s for the longest stage
 | From the last step to exit code 0 | Steps | About, s | After a loss |
 | --- | --- | --- | --- |
 | The last looks and tests | 3 to 6 | 10 | Again |
-| The receivers' gains | None for one array's values; else 122 | A few; 150 | Again |
+| The receivers' gains | None for one array's values; else 122 | A few; 150 | Again until the next save, which **now keeps them** |
 | The audit | From 1/256 of the run's; 96 here | Minutes | Goes on, **now on any boxes** |
 | The verdict `balanced` | 29 by modes here; 800 to 2,700 on small grids | 90 | **Goes on** |
 | The late list of all amplitudes | | 20 to 35 | Again |
@@ -51,6 +51,26 @@ One list of 50,000 steps with 32,769 amplitudes took 1.0 CPU second on one rank 
 Stages now nest, and `Trial::stage_each` cuts a list of steps into stages of 16. Each source is still fired alone, so nothing detects less.
 One trap was the unforced step's digest. It covers what the exchanges would send, which may change with the seats. Against an earlier start's, every source would seem to act. So each start takes its own, in one more step.
 The 250 steps had a reduction each, and now have 16 in all. The lone sources have about 18 more.
+
+The stages' key had the ranks' digests of a real step. It now sums the step's bits node by node, so a solver whose bits do not depend on the boxes finds its stages on any. `sbx-wave` by `"fft"` gave the same bits on 2, 3, 4 and 6 ranks.
+Only the sources' tests, their marks and the signature's bits carry over, since a store keeps just those across boxes after the first save too. The rungs, the local signature and the prices are taken again. It costs one more reduction.
+
+| Test steps of a restart that was killed after the sources' marks, with 50,000 steps and 200 sources | Same boxes | 3 to 2 ranks | 4 to 3 |
+| --- | --- | --- | --- |
+| With the boxes in the key | 103 | 438 | 435 |
+| Now | | 110 | 107 |
+
+My first try gained nothing, and I blamed the FFT's bits. The key also had each rank's allowance of memory.
+A key by sketches would serve every solver, but an edit of one cell would then keep its stages. If the boxes changed at every loss, the estimates above leave 180 to 215 s, which is at the limit.
+
+## The sweep
+
+Its log has a digest for each step, which holds only on the same boxes. But what the sweep proves is which steps are alike, and that holds on any.
+So a start on other boxes takes one step of each kind, and copies the result to the rest. It rewrites the log in place, and then holds it to the usual sample. All that follows is unchanged.
+With a source in 41 of 1,000 steps, a job with 400 calls a start and other boxes in each now ends. It gains nothing where every step differs.
+
+A sweep with no fingerprint still begins again in each allocation. [The proof](bugs/sweep-began-anew.md) that nothing sound can do otherwise stands.
+I weighed taking the program's digest and its declared inputs for the fingerprint. Today a resume sees an edit of one step's source even if its table is undeclared, and it would then not.
 
 ## The balance
 
@@ -94,3 +114,9 @@ And the unit of what was heard never falls, though new prices may be lower.
 
 The twin took 1,420 before on the same boxes too. A lossy restore narrows the room, so it draws more twins.
 `sbx-wave` on 96 x 96 x 48 cells was killed after every second save, on 3, 2 and 4 ranks in turn, and ended in 8 starts. Nothing here has run on separate machines.
+
+## What is left
+
+- The receivers' 122 steps, where they are needed, are one stage.
+- The whole sweep that [makes up for a clock](bugs/clock-in-a-resumed-sweep.md) begins again, but real steps go on between two tries.
+- The first checks begin again on other boxes if the step's bits depend on those, and in any new job.

@@ -22,4 +22,4 @@ The second half of `sbx-wave`'s amplitudes all shift the mean, so they act on ev
 
 ## What is left
 
-The stage should keep its progress as the sweep does. `sbx-wave` could also send the shifts of the mean as one amplitude, but that would change the identity of every stored run.
+The stage now [keeps its progress](checks-that-go-on.md). `sbx-wave` could also send the shifts of the mean as one amplitude, but that would change the identity of every stored run.

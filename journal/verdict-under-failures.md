@@ -21,5 +21,5 @@ the format of the votes, but messages would name steps past the end, and a secon
 | A kill every 250 steps, default interval | The twin never ends | 4 starts for the steps, 5 for the verdict |
 | A crash every 55 steps, a save every 20, `--max-failures 2` | Gives up in the twin | 13 starts for the steps, 18 for the verdict |
 
-Left: the tier `balanced` has no state to save, and begins again after a failure. It takes a few steps as a rule, but can take
-a quarter of the run's in float32 on a small grid.
+The tier `balanced` takes a few steps as a rule, but can take a quarter of the run's in float32 on a small grid. Since 0.8
+it [goes on too](checks-that-go-on.md).

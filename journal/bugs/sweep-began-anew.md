@@ -17,7 +17,7 @@ half of them where the results change, and goes on if they repeat. The noted ste
 
 A sweep that was completed serves only its own job, so a fingerprint spares no start its comparison.
 
-**What is left.** With no fingerprint, a new allocation begins the sweep again (`sweep_outlasts_allocation`). So does a start whose rank 0 has another folder, or whose boxes differ.
+**What is left.** With no fingerprint, a new allocation begins the sweep again (`sweep_outlasts_allocation`). So does a start whose rank 0 has another folder. One on other boxes [now goes on](../checks-that-go-on.md#the-sweep).
 
 **Why that stays.** Let a start have time for fewer calls of the step than the run has steps. Whichever start ends the job has then never called some step `k`, in a test or for real. A program that was edited in step `k` alone, just before
 that start, answers every call alike, so sbx would hand it the old program's result. That is the wrong answer which the comparison exists to prevent. Only a word from outside tells the two apart, and the fingerprint is that word.

@@ -212,7 +212,7 @@ TEST(StoredAudit, KeepsTheFirstStepsOfTheNoiseAndReadsAnAuditWithoutThem) {
   auto first_version = audit.write();
   first_version[0] = std::byte{1};
   constexpr std::size_t kOfSecondVersion = 2;
-  constexpr std::size_t kOfThirdVersion = 18;
+  constexpr std::size_t kOfThirdVersion = 19;
   first_version.resize(first_version.size() - kOfSecondVersion - kOfThirdVersion);
   EXPECT_EQ(StoredAudit::read(first_version).step, 7);
 

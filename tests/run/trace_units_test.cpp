@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <csignal>
 #include <vector>
 
 #include "pond.hpp"
@@ -69,6 +70,41 @@ TEST(TraceUnits, DoNotMakeATraceFaint) {
       EXPECT_LT(worst_error(lossy, exact, unit), 1e-2) << unit;
     }
   }
+}
+
+// The units take 122 steps. The first start is stopped in the audit that follows them.
+TEST(TraceUnits, AreNotMeasuredAgainByARestartInTheAudit) {
+  constexpr double kUnit = 1e-6;
+  const Folder folder;
+  // Returns the steps from the last real one to the second pass, or to a stop.
+  const auto steps_of_audit = [](Spread& spread, std::int64_t stop) {
+    bool is_at_end = false;
+    bool has_ended = false;
+    std::int64_t steps = 0;
+    spread.solver.before_steps = spread.solver.after_step = [&](std::int64_t done) {
+      has_ended |= is_at_end;
+      is_at_end = done == kSteps && !has_ended;
+    };
+    spread.solver.advance = [&, own = spread.solver.advance](auto amplitudes) {
+      own(amplitudes);
+      if (is_at_end && ++steps == stop) std::raise(SIGUSR1);
+    };
+    try {
+      EXPECT_EQ(spread.solve().steps_given_up, kSteps);
+    } catch (const Error& error) {
+      EXPECT_EQ(error.exit(), Exit::run_again) << error.what();
+    }
+    return steps;
+  };
+  {
+    Spread first(lossy_for(kSteps, &folder), kUnit, true);
+    EXPECT_GT(steps_of_audit(first, 135), 135);
+  }
+  Spread next(lossy_for(kSteps, &folder), kUnit, true);
+  EXPECT_LT(steps_of_audit(next, -1), 122);
+  Spread exact(exact_for(kSteps), kUnit, true);
+  exact.solve();
+  EXPECT_LT(worst_error(next, exact, kUnit), 1e-2);
 }
 
 // The step works that array out, so it has no energy to say how large it is.

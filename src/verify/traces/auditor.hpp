@@ -4,6 +4,8 @@
 
 #include <cstdint>
 #include <functional>
+#include <utility>
+#include <vector>
 
 #include "verify/checks.hpp"
 #include "verify/held_state.hpp"
@@ -30,6 +32,12 @@ class Auditor {
     return stored_.step == step ? stored_.extra_steps : 0;
   }
 
+  /// Every save keeps them until another step is audited, since they take over a hundred steps.
+  [[nodiscard]] std::vector<std::vector<double>>& units_of_waves(std::int64_t step) {
+    turn_to(step);
+    return stored_.units_of_waves;
+  }
+
   /// Collective. The share of the pass's noise that the traces bear: they pass if it is 1 or more.
   /// `step` counts the steps of all passes. See `Judge::judge` for `save`.
   double bearable_share(std::int64_t step, Checks& checks, const NoisyPass& pass,
@@ -38,6 +46,10 @@ class Auditor {
   void save_no_test_state() { held_.save_no_more(); }
 
  private:
+  /// Forgets the audit of any other step.
+  void turn_to(std::int64_t step) {
+    if (stored_.step != step) stored_ = {.schedule = std::move(stored_.schedule), .step = step};
+  }
   /// Takes the stored hearing to its end.
   double hear(Checks& checks, const NoisyPass& pass, const Schedule& schedule,
               const std::function<void()>& save);

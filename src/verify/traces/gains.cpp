@@ -149,7 +149,7 @@ Numbers units_of(const Wave& wave, Trial& trial, const Identity& identity, const
 }  // namespace
 
 Gains measure_gains(Trial& trial, const Identity& identity, const Findings& findings,
-                    std::span<const double> squares) {
+                    std::span<const double> squares, const std::vector<Numbers>& known) {
   Gains gains{gains_of(trial)};
   Numbers own(trial.subject().solver->traces.receivers.size());
   for (std::size_t array = 0; array < identity.sizes.size(); ++array) {
@@ -158,6 +158,11 @@ Gains measure_gains(Trial& trial, const Identity& identity, const Findings& find
     });
   }
   gains.units.of_signs = of_all(trial.subject(), own);
+  const auto has_all = [&](const Numbers& units) { return units.size() == squares.size(); };
+  if (!known.empty() && std::ranges::all_of(known, has_all)) {
+    gains.units.of_waves = known;
+    return gains;
+  }
   // Units only ever lower the floor that a trace has as it stands.
   const auto is_loud = [](double square, double floor) { return square >= 16 * floor; };
   if (trial.subject().comm->all(

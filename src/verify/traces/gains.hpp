@@ -18,8 +18,9 @@ struct Gains {
 
 /// `squares` has each trace's sum of them. It takes steps only if the receivers measure different
 /// things, and some trace may be faint. `Findings::amplitude` must drown the sources. Collective.
+/// Those steps give `Units::of_waves`, and are left out if that is `known`.
 Gains measure_gains(Trial& trial, const Identity& identity, const Findings& findings,
-                    std::span<const double> squares);
+                    std::span<const double> squares, const std::vector<std::vector<double>>& known);
 
 /// The probe's, with 0 for each array that has no energy.
 std::vector<double> sizes_with_energy(const Identity& identity, const Findings& findings);

@@ -53,6 +53,7 @@ std::vector<std::byte> StoredAudit::write() const {
   Serial::write(out, *this);
   Serial::write(out, hearing.youth);
   Serial::write(out, Hearing::later_fields(hearing));
+  Serial::write(out, units_of_waves);
   return bytes;
 }
 
@@ -64,6 +65,7 @@ StoredAudit StoredAudit::read(std::span<const std::byte> bytes) {
   Serial::read(in, stored);
   if (version > 1) Serial::read(in, stored.hearing.youth);
   if (auto later = Hearing::later_fields(stored.hearing); version > 2) Serial::read(in, later);
+  if (version > 2) Serial::read(in, stored.units_of_waves);
   in.expect_end();
   const Schedule& schedule = stored.schedule;
   const Hearing& hearing = stored.hearing;

@@ -41,6 +41,38 @@ def test_a_stop_reads_its_runs_archive_once(tmp_path: Path,
     assert reads.count(max(reads)) == 1
 
 
+def test_a_stop_cuts_short_the_last_reading_of_results_and_the_next_job_goes_on(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """At the run's end, each read of a piece is slow, and sends the signal."""
+    program = """
+    with sbx.exit_on_error(), open_run("out", steps=20, compress="lossless") as run:
+        run.protect_field("u", u, *where)
+        def keep(n):
+            run.keep(f"a{n}", u, *where)
+            run.keep(f"b{n}", u, *where)
+        run.solve(**count(u), after_step=keep,
+                  before_steps=lambda n: words and open("ending", "w").close())
+    """
+    start(program, tmp_path)
+    slow = NOTES_READS.replace('strstr(name, "/archive/")', '!access("ending", F_OK)')
+    preload(tmp_path, monkeypatch,
+            slow.replace("fclose(notes);", """fclose(notes);
+        extern int kill(pid_t, int);
+        kill(getpid(), 10);
+        usleep(20000);"""))
+
+    def copy_at(path: Path) -> tuple[str, str]:
+        return path.parts[-4], path.name
+    read: list[set[tuple[str, str]]] = []
+    for code in 75, 75, 0:
+        start(program, tmp_path, "stops", code=code)
+        read.append({copy_at(Path(name)) for name in (tmp_path / "reads").read_text().split()})
+        (tmp_path / "reads").unlink()
+        (tmp_path / "ending").unlink()
+    pieces = set(map(copy_at, tmp_path.rglob("*.piece")))
+    assert len(read[0]) < len(pieces) / 2 and len(pieces - set().union(*read)) <= 4
+
+
 def test_a_run_goes_on_after_its_empty_folders_are_cleared_out(tmp_path: Path) -> None:
     program = """
     def clear_out(n):

@@ -439,11 +439,18 @@ Task<> Replicas::examine(std::span<const SetId> ids) {
   }
 }
 
-Task<> Replicas::reread(std::vector<SetId> ids) {
+Task<std::size_t> Replicas::reread(std::vector<SetId> ids, std::function<bool()> gives_up) {
   co_await end_scrub();
-  for (std::size_t first = 0; first < ids.size(); first += kSetsAtOnce) {
-    co_await examine(batch_at(ids, first));
+  constexpr double kCostBetweenStops = 32 << 20;
+  for (std::size_t first = 0, count = 0; first < ids.size(); first += count) {
+    if (first > 0 && gives_up && gives_up()) co_return first;
+    const auto batch = batch_at(ids, first);
+    count = 0;
+    for (double cost = 0; count < batch.size() && cost < kCostBetweenStops; ++count)
+      cost += entries_.contains(batch[count]) ? entries_[batch[count]].cost : 0;
+    co_await examine(batch.first(count));
   }
+  co_return ids.size();
 }
 
 void Replicas::scrub(std::vector<SetId> ids) {

@@ -79,8 +79,9 @@ class Replicas {
   void scrub(std::vector<SetId> ids);
   /// Ends that early, and `mend_behind` too.
   Task<> rest();
-  /// Reads every copy of these sets now, and leaves what it finds to `mend`.
-  Task<> reread(std::vector<SetId> ids);
+  /// Reads every copy of these sets now, and leaves what it finds to `mend`. Returns how many it
+  /// has read, which are fewer if it `gives_up` after some.
+  Task<std::size_t> reread(std::vector<SetId> ids, std::function<bool()> gives_up = {});
   /// The same, but by `mend_behind`.
   void reread_behind(const std::set<SetId>& ids);
   bool has_unread(const std::set<SetId>& ids) const;

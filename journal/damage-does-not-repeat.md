@@ -48,7 +48,7 @@ A release of a random size was never kept, since it looked like four flips. `lon
 | The same size, and no bit of the exponent, flipped back, makes the value's change like its neighbours' | Keeps it at the second try, as before |
 | The same size, and some bit does | Takes a *probe*: one more try, which scales the state by 1 + 2^-10 before that step, and is thrown away. A flip multiplies the value, so its result grows by that share. A release's does not |
 | A probe has shown a flip | Goes back each time, and asks for other machines or ranks. It keeps the jump only if that comes in other memory too |
-| Other sizes in the very same step and value | Goes back each time. To keep the fourth try [kept a bad word of memory](bugs/a-bad-word-passed-for-a-release.md) |
+| Other sizes in the very same step and value | Takes another probe, which [raises that value](bugs/a-bad-word-passed-for-a-release.md). It keeps the jump only if the step adds to it |
 | Other sizes under `sbx node`, in the very same step on two machines | Keeps it, from the fourth try on |
 
 An exact pass that is summed follows the same rule. A value that has grown 2^32 times is a flip if it responds to the probe at all, since a forced cell grows less than the state.
@@ -60,6 +60,7 @@ A solver may end the job for the probe's state, as by a check of its mass. So th
 | Go by the flipped bit alone, with no probe | Nearly any number under 2 has a bit that makes it 16, 256 or 65,536 times smaller. Some of the test's six sound releases have such a bit, and would never end |
 | Flip the bit back, and ask the energy | It cannot weigh a quiet cell, or serve a solver with no net input |
 | Count the mantissa's bits too | Adding 1 to 300 is one flipped bit, whatever a probe scales |
+| Double the state in the probe, so that a flip of a mantissa doubles too | Not built. A solver that takes a tenth off one value doubles too, and in a moving field some bit nearly always explains that. It would never end |
 | Give the rank another box | Only programs that let sbx choose their boxes could |
 
 ## Faint jumps at round-off
@@ -101,4 +102,4 @@ Simply lowering the floor was not built: each onset of a small imbalance would g
 - A sick machine that has made three faint flips may make more, unless it has been drained. A start that is killed in its probe's very step clears a stuck bit.
 - A run's first step is not judged. Its second is only for a fourfold rise, since a scheme's first step may be of another kind.
 - At round-off, a save that only `save_next` asks for has no report. If the run is killed right after it, the steps since the last reading stay unjudged.
-- A solver whose own jump is in one value never gets past it, if its step differs in each try. Nor does it outside `sbx node` if its cell or its size does. Those are the tries of a sick machine.
+- A solver whose own jump is in one value never gets past it, if its step differs in each try. Nor does it outside `sbx node` if its cell does, or the value to which it sets that. Those are the tries of a sick machine.

@@ -44,13 +44,17 @@ struct Recipe {
   bool takes_two_steps = false;
   /// Whether the receivers' marks are of probes that no step has touched.
   bool samples_probes = false;
-  /// Whether `mark_by_colours` stands for each array's two halves.
-  bool by_colours = false;
+  /// The bits of `style`. With the first, `mark_by_colours` stands for each array's two halves.
+  /// With the second, the weights of each scattered mark have signs of their own.
+  enum Style : std::uint8_t { kByColours = 1, kOwnSigns = 2 };
+  std::uint8_t style = 0;
+
+  [[nodiscard]] bool by_colours() const { return (style & kByColours) != 0; }
 
   static auto fields(auto& s) {
     return std::tie(s.step, s.linear, s.from_start, s.rungs, s.outputs, s.has_start, s.is_kept,
                     s.receivers, s.step_bits, s.receiver_bits, s.takes_two_steps, s.samples_probes,
-                    s.by_colours);
+                    s.style);
   }
 };
 
@@ -188,6 +192,9 @@ struct Identity {
   std::optional<std::vector<std::vector<std::uint64_t>>> start_cuts{};
   std::optional<Firings> firings{};
   std::optional<SourceMarks> source_marks{};
+  std::vector<std::int64_t> tiled_steps{};  ///< See verify/unlike_steps.hpp.
+  /// If the deposits have tiles: for each array, the norm of its loudest.
+  std::vector<double> tile_scales{};
 
   [[nodiscard]] bool knows_solver() const { return !sizes.empty(); }
   static auto fields(auto& s) {

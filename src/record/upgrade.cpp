@@ -214,7 +214,7 @@ void Reader::read_formats_10_to_13() {
   if (identity.recipe) read(identity.recipe->samples_probes);
   if (format_ < 12) return;
   read(totals_->leeway.block_tolerance);
-  if (identity.recipe) read(identity.recipe->by_colours);
+  if (identity.recipe) read(identity.recipe->style);
   if (format_ < 13) return;
   read(identity.keeps_no_exchange, identity.by_route);
   if (record_.findings) {

@@ -28,7 +28,11 @@ constexpr double kMostChangeByRestore = 1e-3;
 /// jump is judged some steps later, by when they have grown. Collective.
 bool has_just_underflowed(run::State& state, const run::Jump& jump) {
   constexpr double kClearOfDenormals = 0x1p48;
-  if (!jump.is_in_onset || !std::isfinite(jump.imbalance)) return false;
+  // An energy in `float` may lose each square that is denormal.
+  double nodes = 0;
+  for (std::size_t array = 0; array < state.size(); ++array)
+    nodes += static_cast<double>(volume(state[array].grid));
+  if (jump.is_in_float && std::abs(jump.imbalance) < nodes * FLT_MIN) return true;
   const std::vector<double> largest = state.largest();
   bool is_tiny = true;
   state.for_each([&]<class T>(std::span<T>, std::size_t array) {
@@ -116,6 +120,7 @@ void Run::Impl::begin_watch() {
   watch_.readings.follow(steps_done(), memory.jumps.energy);
   watch_.unread_change = watch_.test.follows_restore() ? memory.unread_change : HUGE_VAL;
   watch_.shapes = {};
+  watch_.jump_in_onset.reset();
   watch_.sum.reset();
   watch_.sums = {};
   if (const auto steps = stored.summed_steps; steps > 0 && checks_.is_same_solver())
@@ -207,6 +212,12 @@ void Run::Impl::check_energy(bool waits) {
     const auto jump = own_energy_ ? own_energy_->hold(*reading, watch_.test, faint_jumps_to_heed())
                                   : watch_.test.hold(*reading, terms);
     if (jump) take_up(*jump);
+    if (!watch_.jump_in_onset || watch_.test.is_in_onset()) continue;
+    // What underflow has done is nothing beside the field that has risen out of it.
+    run::Jump early = std::exchange(watch_.jump_in_onset, {}).value();
+    early.is_in_onset = false;
+    if (std::abs(early.imbalance) > run::FaintJumps::kLeastShare * watch_.test.memory().peak)
+      take_up(early);
   }
   if (!waits || !is_at_end() || !is_energy_watched()) return;
   if (const auto jump = watch_.test.end()) take_up(*jump);
@@ -219,8 +230,14 @@ bool Run::Impl::may_replay() const {
 // The sum sees damage in any case, so a jump only spares the steps until that is due.
 void Run::Impl::take_up(const run::Jump& jump) {
   if (!is_summed() && !watch_.sum) {
-    if (own_energy_ ? has_just_underflowed(state_, jump) : replays_jump(jump))
+    if (jump.is_in_onset && std::isfinite(jump.imbalance) &&
+        (own_energy_ ? has_just_underflowed(state_, jump)
+                     : is_near_underflow(state_, checks_.subject().precision))) {
+      auto& largest = watch_.jump_in_onset;
+      if (!largest || std::abs(jump.imbalance) > std::abs(largest->imbalance)) largest = jump;
       return watch_.test.excuse(jump);
+    }
+    if (!own_energy_ && replays_jump(jump)) return watch_.test.excuse(jump);
     return go_back_for(jump,
                        std::isfinite(jump.imbalance) ? Setback::kEnergy : Setback::kNotFinite);
   }

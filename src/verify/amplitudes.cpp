@@ -15,6 +15,7 @@
 #include "base/nonzeros.hpp"
 #include "record/nodes.hpp"
 #include "verify/identity.hpp"
+#include "verify/local_terms.hpp"
 #include "verify/onsets.hpp"
 
 namespace sbx::run {
@@ -251,34 +252,46 @@ bool Amplitudes::is_energy_within(double amplitude, double most) const {
 // energy leaves out shows in it a step later.
 bool Amplitudes::cancel(const LocalSteps& steps, const std::vector<Term>& terms, double share,
                         bool locally) const {
-  std::optional<StateCopy> sum;
   double amplitude = 1;
   double most = 0;
-  for (const auto& [factor, probe, amplitudes] : terms) {
-    if (&amplitudes != &terms[0].amplitudes) sum.emplace(trial_->copy_state());
-    const auto step = [&, size = probe, &given = amplitudes] {
-      steps.load_probe(size);
-      trial_->advance(given);
-    };
-    if (locally) {
-      steps.locally(probe, step);
-    } else {
-      probe == 0 ? trial_->exchanger().expect_zeros(step) : step();
+  double limit = 0;
+  const auto add_up = [&](double scale) {
+    std::optional<StateCopy> sum;
+    for (const Term& term : terms) {
+      if (&term != terms.data()) sum.emplace(trial_->copy_state());
+      std::vector<double> amplitudes = term.amplitudes;
+      for (double& one : amplitudes) one *= scale;
+      const auto step = [&] {
+        steps.load_probe(scale * term.probe);
+        trial_->advance(amplitudes);
+      };
+      if (locally) {
+        steps.locally(term.probe, step);
+      } else {
+        term.probe == 0 ? trial_->exchanger().expect_zeros(step) : step();
+      }
+      trial_->state().scale(term.factor);
+      if (sum) sum->add_to_state(1);
+      if (sum || scale != 1) continue;
+      const double squares =
+          trial_->subject().comm->all_reduce(steps.projection().squares, MPI_SUM);
+      amplitude = std::isnormal(squares) ? power_of_two_above(std::sqrt(squares))
+                                         : std::max(term.probe, 1.0);
+      limit = share * amplitude_in_energy(steps);
+      most = share * share * trial_->first_energy(amplitude);
     }
-    trial_->state().scale(factor);
-    if (sum) {
-      sum->add_to_state(1);
-      continue;
-    }
-    const double squares = trial_->subject().comm->all_reduce(steps.projection().squares, MPI_SUM);
-    amplitude =
-        std::isnormal(squares) ? power_of_two_above(std::sqrt(squares)) : std::max(probe, 1.0);
-    most = share * share * trial_->first_energy(amplitude);
-  }
-  if (!is_energy_within(amplitude, most)) return false;
+  };
+  add_up(1);
+  if (has_local_term(steps, limit, add_up) || !is_energy_within(amplitude, most)) return false;
   if (!steps.has_arrays_without_energy()) return true;
-  trial_->advance(std::vector<double>(highs_.size()));
-  return trial_->energy(amplitude) <= 4 * most;
+  const std::vector<double> none(highs_.size());
+  trial_->advance(none);
+  const auto add_up_and_go_on = [&](double scale) {
+    add_up(scale);
+    trial_->advance(none);
+  };
+  return !has_local_term(steps, 2 * limit, add_up_and_go_on) &&
+         trial_->energy(amplitude) <= 4 * most;
 }
 
 std::vector<std::uint8_t> Amplitudes::scales() const {

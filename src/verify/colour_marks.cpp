@@ -210,14 +210,14 @@ class ColourProbes {
     const Tiling tiling(*subject.comm, *subject.state);
     // One draw at each node gives smaller norms than the four of a half.
     const auto terms = [&, floor = Levels::floor(precision / 2)](std::size_t array) {
-      return [=, products = arrays_[array].products.data()](double norm, double weight,
-                                                            std::int64_t place) {
+      return [=, products = arrays_[array].products.data(), signs = MarkSigns(*recipe_, first)](
+                 double norm, double weight, std::int64_t place) {
         const double squares = norm * norm + floor * floor;
         const double level = std::sqrt(std::sqrt(std::sqrt(squares)));
         const double noise = level / (Levels::kRoot * squares) *
                              std::sqrt(kColours * square(value_of(products[place])) +
                                        square(precision * norm * norm) / 2);
-        return std::array{weight * level, level, level * level, noise * noise, noise};
+        return std::array{signs.on(weight) * level, level, level * level, noise * noise, noise};
       };
     };
     const auto is_wanted = [this](std::size_t array) { return is_marked(array); };

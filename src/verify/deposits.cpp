@@ -6,6 +6,7 @@
 #include <array>
 #include <cmath>
 #include <set>
+#include <utility>
 
 namespace sbx::run {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 /// Of each array's scale. A coefficient that is a small difference, as in a CPML, may be off by a
 /// tenth of this on another CPU.
 constexpr double kHarmless = 5e-4;
+constexpr const char* kField = "sbx.identity.deposits";
 constexpr std::size_t kMostChanges = 8;
 /// The places of the other samples, among the steps that leave anything. A run may be stopped
 /// early.
@@ -28,11 +30,28 @@ void load(Trial& trial, const Identity& identity, const Deposits& deposits) {
   trial.add_probe(sizes, deposits.amplitude);
 }
 
-/// Of each array that counts, after step `n`.
-std::vector<Projection> project(Trial& trial, const Deposits& deposits, std::int64_t n) {
+Tiles tiles_of_state(Trial& trial) {
+  return {*trial.subject().comm, trial.state(), 1, std::vector<double>(trial.state().size())};
+}
+
+Tiles tiles_after(Trial& trial, const Identity& identity, const Deposits& deposits,
+                  std::int64_t n) {
+  load(trial, identity, deposits);
   trial.step(n);
+  return tiles_of_state(trial);
+}
+
+/// Raises each array's entry in `scales` to its loudest tile's norm on this rank, times `factor`.
+void note_loudest(const Tiles& tiles, double factor, std::span<double> scales) {
+  for (std::size_t tile = 0; tile < tiles.projections().size(); ++tile) {
+    double& scale = scales[tiles.array_at(tile)];
+    scale = std::fmax(scale, factor * std::sqrt(tiles.projections()[tile].squares));
+  }
+}
+
+/// Of each array that counts.
+std::vector<Projection> project(const Tiles& tiles, const Deposits& deposits) {
   const std::size_t arrays = deposits.scales.size();
-  const Tiles tiles(*trial.subject().comm, trial.state(), 1, std::vector<double>(arrays));
   std::vector<Projection> projections(arrays);
   for (std::size_t array = 0; array < arrays; ++array) {
     std::vector<double> weights(arrays);
@@ -91,12 +110,19 @@ Deposits plan_deposits(const LocalSteps& steps, const Identity& identity,
 }
 
 // An array that holds little but round-off, such as a residual, gets a scale that allows for that.
-Deposits measure_deposits(Trial& trial, const Identity& identity, Deposits plan) {
+std::optional<TileTable> measure_deposits(Trial& trial, Deposits plan, Identity& identity) {
   constexpr double kSigmas = 16;
   std::vector<std::vector<Projection>> by_step;
+  TileTable table(trial.subject(), kField, plan.steps.size());
+  std::vector<double> tile_scales(plan.scales.size());
   for (const std::int64_t n : plan.steps) {
-    load(trial, identity, plan);
-    by_step.push_back(project(trial, plan, n));
+    const Tiles tiles = tiles_after(trial, identity, plan, n);
+    for (std::size_t tile = 0; tile < tiles.projections().size(); ++tile) {
+      if (counts(plan.scales[tiles.array_at(tile)]))
+        table.at(tile, by_step.size()) = tiles.projections()[tile].sum;
+    }
+    note_loudest(tiles, 1, tile_scales);
+    by_step.push_back(project(tiles, plan));
   }
   const Deposits blank = plan;
   std::set<std::size_t> loudest;
@@ -116,34 +142,75 @@ Deposits measure_deposits(Trial& trial, const Identity& identity, Deposits plan)
     trial.state().scale(1 + 0x1p-22);
     trial.step(plan.steps[sample]);
     result.add_to_state(-1);
+    note_loudest(tiles_of_state(trial), kSigmas / kHarmless, tile_scales);
     const Sketch round_off = trial.state().sketch();
     for (std::size_t array = 0; array < plan.scales.size(); ++array)
       plan.scales[array] =
           std::max(plan.scales[array], kSigmas * round_off.norm(array) / kHarmless);
   }
   for (const auto& projections : by_step) plan.sums.push_back(sum_of(projections, plan.scales));
-  return plan;
+
+  const Deposits before = std::exchange(identity.deposits, plan);
+  const auto is_same = [](double a, double b) { return !have_other_digits(a, b, 1); };
+  const comm::Communicator& comm = *trial.subject().comm;
+  if (plan.steps.empty()) identity.tile_scales.clear();
+  if (plan.steps.empty() || (!identity.tile_scales.empty() && before.steps == plan.steps &&
+                             before.amplitude == plan.amplitude &&
+                             comm.all(std::ranges::equal(before.sums, plan.sums, is_same))))
+    return {};
+  comm.start_all_reduce(std::span(tile_scales), MPI_MAX).wait();
+  identity.tile_scales = std::move(tile_scales);
+  return table;
 }
 
-std::string compare_deposits(Trial& trial, const Identity& stored, std::int64_t steps_done) {
-  const Deposits& then = stored.deposits;
-  if (stored.amplitude == 0 && trial.subject().initial == nullptr) return "";
+void StoredDeposits::measure(Trial& trial) {
+  const Deposits& then = stored_->deposits;
+  if (stored_->amplitude == 0 && subject_->initial == nullptr) return;
   const auto arrays = static_cast<double>(std::ranges::count_if(then.scales, counts));
-  const auto end = std::min(steps_done, trial.subject().last_step);
-  for (std::size_t i = 0; i < then.steps.size() && then.steps[i] < end; ++i) {
-    load(trial, stored, then);
-    const auto now = project(trial, then, then.steps[i]);
-    bool differs = differ(sum_of(now, then.scales), then.sums[i], kHarmless * std::sqrt(arrays));
-    for (std::size_t array = 0; array < now.size(); ++array)
-      differs = differs || (then.scales[array] == 0 && now[array].squares > 0);
-    if (trial.subject().comm->all_reduce(differs ? 1 : 0, MPI_MAX) > 0) {
-      return fmt::format(
-          "its step {} left other values in an array with no energy, as with another weight or "
-          "window for an image",
-          then.steps[i]);
+  enum Finding : std::uint8_t { same, other_digits, other };
+  for (std::size_t i = 0; i < then.steps.size() && then.steps[i] < end_ && !other_step_; ++i) {
+    const auto now = project(tiles_after(trial, *stored_, then, then.steps[i]), then);
+    const double sum = sum_of(now, then.scales);
+    int found = have_other_digits(sum, then.sums[i], 1) ? other_digits : same;
+    if (differ(sum, then.sums[i], kHarmless * std::sqrt(arrays))) found = other;
+    for (std::size_t array = 0; array < now.size(); ++array) {
+      if (then.scales[array] == 0 && now[array].squares > 0) found = other;
     }
+    found = subject_->comm->all_reduce(found, MPI_MAX);
+    if (found == other_digits) suspects_.push_back(i);
+    if (found == other) other_step_ = then.steps[i];
   }
-  return "";
+}
+
+bool StoredDeposits::recall_tiles() {
+  if (other_step_ || suspects_.empty() || stored_->tile_scales.empty()) return false;
+  table_.emplace(*subject_, kField, stored_->deposits.steps.size()).recall(*subject_->checkpointer);
+  return true;
+}
+
+void StoredDeposits::compare_tiles(Trial& trial) {
+  const Deposits& then = stored_->deposits;
+  for (const std::size_t i : suspects_) {
+    const Tiles now = tiles_after(trial, *stored_, then, then.steps[i]);
+    bool differs = false;
+    for (std::size_t tile = 0; tile < now.projections().size(); ++tile) {
+      const std::size_t array = now.array_at(tile);
+      differs |= counts(then.scales[array]) &&
+                 differ(now.projections()[tile].sum, table_.value().at(tile, i),
+                        kHarmless * stored_->tile_scales[array]);
+    }
+    if (!subject_->comm->any(differs)) continue;
+    other_step_ = then.steps[i];
+    return;
+  }
+}
+
+std::string StoredDeposits::difference() const {
+  if (!other_step_) return "";
+  return fmt::format(
+      "its step {} left other values in an array with no energy, as with another weight or "
+      "window for an image",
+      *other_step_);
 }
 
 }  // namespace sbx::run

@@ -36,6 +36,9 @@ class LocalSteps {
   /// The amplitudes of probes that any source drowns, and that drown any source.
   [[nodiscard]] double faint() const { return faint_amplitude(trial_->subject().precision); }
   [[nodiscard]] double loud() const;
+  [[nodiscard]] bool has_energy(std::size_t array) const {
+    return array < findings_->shares.size() && findings_->shares[array] > 0;
+  }
   [[nodiscard]] bool has_arrays_without_energy() const {
     return std::ranges::count(findings_->shares, 0) > std::ranges::count(identity_->sizes, 0);
   }
@@ -94,9 +97,6 @@ class LocalSteps {
   [[nodiscard]] std::vector<exchange::Use> worth_keeping(std::int64_t n,
                                                          std::vector<exchange::Use> uses) const;
   void require_results_used(std::int64_t n, std::span<const exchange::Use> uses) const;
-  [[nodiscard]] bool has_energy(std::size_t array) const {
-    return array < findings_->shares.size() && findings_->shares[array] > 0;
-  }
   void add_to(Projection& projection, std::size_t array, double amplitude) const;
 
   Trial* trial_;

@@ -38,10 +38,29 @@ void Marks::recall(checkpoint::Checkpointer& checkpointer) {
 
 std::optional<std::int64_t> Marks::departure(const comm::Communicator& comm, const Marks& other,
                                              double harmless) const {
+  return first_beyond(comm, other, [=](std::int64_t /*mark*/) { return harmless; });
+}
+
+// The scattered sum's scale is for a change of all nodes, so a few could change by far more. It
+// gets the harmless share only as far as the plain sum shows that all have, or for a few last
+// digits.
+std::optional<std::int64_t> Marks::departure_of_levels(const comm::Communicator& comm,
+                                                       const Marks& other, double harmless) const {
+  return first_beyond(comm, other, [&](std::int64_t i) {
+    if (i / kNumbersInAMark % 2 != 0) return harmless;
+    const std::int64_t plain = i + kNumbersInAMark;
+    const double of_all = std::abs(numbers_[plain] - other.numbers_[plain]) / numbers_[plain + 2];
+    return std::fmin(harmless, 4 * kLastDigit + of_all);
+  });
+}
+
+std::optional<std::int64_t> Marks::first_beyond(
+    const comm::Communicator& comm, const Marks& other,
+    const std::function<double(std::int64_t)>& harmless) const {
   SBX_ASSERT(numbers_.size() == other.numbers_.size());
   std::int64_t first = portion_.total;
   for (std::int64_t i = 0; i < std::ssize(numbers_); i += kNumbersInAMark) {
-    const double most = numbers_[i + 1] + other.numbers_[i + 1] + harmless * numbers_[i + 2];
+    const double most = numbers_[i + 1] + other.numbers_[i + 1] + harmless(i) * numbers_[i + 2];
     if (differ(numbers_[i], other.numbers_[i], most))
       first = std::min(first, portion_.first + i / numbers_each_);
   }

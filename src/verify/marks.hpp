@@ -1,12 +1,15 @@
 // Measurements of many things, each of which is compared on its own scale.
 #pragma once
 
+#include <bit>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "checkpoint/checkpointer.hpp"
+#include "record/findings.hpp"
 #include "verify/portions.hpp"
 
 namespace sbx::run {
@@ -47,14 +50,44 @@ class Marks {
   /// of its scale.
   [[nodiscard]] std::optional<std::int64_t> departure(const comm::Communicator& comm,
                                                       const Marks& other, double harmless) const;
+  /// The same for marks that `Levels` has put.
+  [[nodiscard]] std::optional<std::int64_t> departure_of_levels(const comm::Communicator& comm,
+                                                                const Marks& other,
+                                                                double harmless) const;
 
  private:
   Field<double> row();
+  /// `harmless(i)` is the share for the mark that begins at `numbers_[i]`.
+  [[nodiscard]] std::optional<std::int64_t> first_beyond(
+      const comm::Communicator& comm, const Marks& other,
+      const std::function<double(std::int64_t)>& harmless) const;
 
   std::string name_;
   Portion portion_;
   std::int64_t numbers_each_ = 0;
   std::vector<double> numbers_;
+};
+
+/// The weights of some changed nodes may cancel by chance, but not with the signs of every mark.
+class MarkSigns {
+ public:
+  /// For the pair of marks that begins with that `number`.
+  MarkSigns(const Recipe& recipe, std::size_t number)
+      : shift_(kFirstShift + number / 2 % kRandomBits),
+        mask_((recipe.style & Recipe::kOwnSigns) != 0 ? std::uint64_t{1} << 63 : 0) {}
+
+  /// A bit of the weight's mantissa turns its sign.
+  [[nodiscard]] double on(double weight) const {
+    const auto bits = std::bit_cast<std::uint64_t>(weight);
+    return std::bit_cast<double>(bits ^ (bits << shift_ & mask_));
+  }
+
+ private:
+  static constexpr std::size_t kFirstShift = 16;
+  static constexpr std::size_t kRandomBits = 40;
+
+  std::size_t shift_;
+  std::uint64_t mask_;
 };
 
 /// A tile's sums of its nodes' levels. A level is the fourth root of the norm of a node's answers,

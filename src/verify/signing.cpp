@@ -5,7 +5,6 @@
 #include "comm/machines.hpp"
 #include "record/provenance.hpp"
 #include "verify/checks.hpp"
-#include "verify/deposits.hpp"
 #include "verify/local_signature.hpp"
 
 namespace sbx::run {
@@ -82,11 +81,9 @@ bool Checks::has_stored_linearity(const Signature& signature, std::int64_t steps
   if (stored.linearity == 0) return false;
   bool is_same = false;
   with_trial_aside([&](Trial& trial) {
-    is_same =
-        LocalSigner(trial, identity, stored.exchanges).linearity() == stored.linearity &&
-        (identity.deposits.steps.empty() || compare_deposits(trial, identity, steps_done).empty());
+    is_same = LocalSigner(trial, identity, stored.exchanges).linearity() == stored.linearity;
   });
-  if (!is_same) return false;
+  if (!is_same || !compare_deposits(identity, steps_done).empty()) return false;
   // The watch for a source on a private clock needs these.
   for (const Projection& source : signature.of_amplitudes.value().sources)
     silence_.steps.push_back(source.squares == 0 && source.sum == 0);

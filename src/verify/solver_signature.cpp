@@ -293,9 +293,10 @@ void Experiment::mark_norms(const StateCopy& round_off, const Probe& probe, Mark
   const auto wanted = [this](std::size_t array) {
     return counts(array) && recipe_->outputs[array] != Recipe::kUnmarked;
   };
+  const MarkSigns signs(*recipe_, 2 * number);
   const auto levels = tiling_.sum<3>(wanted, [=](double norm, double weight) {
     const double value = std::sqrt(std::sqrt(floored(norm)));
-    return std::array{weight * value, value, value * value};
+    return std::array{signs.on(weight) * value, value, value * value};
   });
   // By the level's slope. The norm is rounded too, each time that a draw is added to it.
   round_off.merge_with_state([=, precision = subject_->precision](double norm, double error) {
@@ -318,7 +319,7 @@ void Experiment::mark_norms(const StateCopy& round_off, const Probe& probe, Mark
 bool Experiment::mark_probe(Trial& trial, std::size_t number, Marks& answers,
                             std::vector<Heard>& heard, bool tries_star) const {
   const Probe probe = probes()[number];
-  if (!recipe_->by_colours || !probe.array) {
+  if (!recipe_->by_colours() || !probe.array) {
     mark_norms(take_norms(trial, probe, heard), probe, answers, number);
   } else if (!probe.half) {
     return mark_by_colours(trial, *recipe_, sizes_, *probe.array, tries_star, answers, 2 * number);
@@ -403,7 +404,7 @@ SolverSignature::SolverSignature(Trial& trial, Recipe recipe, std::vector<double
   trial.stage_on_any_boxes("bits", take_bits, recipe_.step_bits, recipe_.receiver_bits,
                            recipe_.receivers, recipe_.samples_probes);
   step_bits_ = recipe_.step_bits;
-  recipe_.by_colours = recipe_.samples_probes;
+  recipe_.style = Recipe::kOwnSigns | (recipe_.samples_probes ? Recipe::kByColours : 0);
   if (recipe_.linear) {
     take_certified_marks(trial);
   } else {
@@ -415,7 +416,7 @@ SolverSignature::SolverSignature(Trial& trial, Recipe recipe, std::vector<double
 void SolverSignature::take_certified_marks(Trial& trial) {
   const Subject& subject = trial.subject();
   const Experiment experiment(subject, recipe_, sizes_);
-  const auto key = Certificates::key_of(step_key(), subject.precision,
+  const auto key = Certificates::key_of(step_key(), subject.precision, recipe_.style,
                                         recipe_.samples_probes ? 0 : recipe_.receiver_bits);
   const auto probes = experiment.probes();
   answers_ = experiment.blank_answers();
@@ -503,7 +504,8 @@ std::string SolverSignature::compare_answers(Trial& trial, bool with_receivers,
     return "";
 
   const auto [answers, receivers] = experiment.mark_answers(trial);
-  if (const auto tile = answers_.departure(*subject.comm, answers, harmless_in_each_step(subject)))
+  if (const auto tile =
+          answers_.departure_of_levels(*subject.comm, answers, harmless_in_each_step(subject)))
     return fmt::format("{} (in {})", kOtherAnswer, experiment.item_of(*tile));
   if (with_receivers) {
     if (const auto moved =

@@ -48,6 +48,7 @@ class StepAnalysis {
     identity_->source_step = linear_ ? std::optional(findings_->loudest_step) : std::nullopt;
     find_exact_items();
     if (can_follow()) write_recipe();
+    signature_.loud_amplitude = local_.loud();
     if (signature_.answer && can_follow()) choose_deposits();
     if (plan_->seeks_bent_step && linear_ && !kinds_.empty() && can_follow()) {
       trial_->exchanger().aside([&] {
@@ -55,6 +56,7 @@ class StepAnalysis {
             find_bent_step(local_, kinds_, identity_->typical_step, checks_.rungs().front());
       });
     }
+    if (can_follow()) trial_->exchanger().aside([this] { require_no_memory(); });
     if (!linear_ || !findings_->why_exact.empty()) signature_.silence = {};
     return std::move(signature_);
   }
@@ -124,6 +126,32 @@ class StepAnalysis {
       signature_.stored_steps_answer = checks_.answer(stored.typical_step);
       identity_->amplitude = own;
     }
+  }
+
+  // State that is not protected may act only in later steps, or on values of the run's own size.
+  // Local steps that repeat their bits need no real ones.
+  void require_no_memory() {
+    constexpr std::int64_t kSamples = 6;
+    constexpr double kOverTheProbe = 64;
+    const auto nodes = static_cast<double>(volume(trial_->state()[0].grid));
+    const double rise = std::max(kOverTheProbe, power_of_two_above(std::sqrt(nodes)));
+    const auto amplitude = linear_ ? std::optional(rise * checks_.rungs().front()) : std::nullopt;
+    if (!checks_.repeats_bits()) checks_.require_no_memory(identity_->typical_step, amplitude);
+    if (!has_swept_) return;
+    const auto digest_of = [&](std::int64_t n, double share) {
+      const double size = amplitude ? share * *amplitude : checks_.load_gentle_state();
+      if (amplitude) local_.load_probe(size);
+      return local_.take(size, [&] { trial_->step(n); }).digest;
+    };
+    std::int64_t suspect = -1;
+    for (std::int64_t sample = 1; sample <= kSamples; ++sample) {
+      const std::int64_t n = (last_step_ - 1) * sample / kSamples;
+      const std::uint64_t first = digest_of(n, 1);
+      digest_of(n, 0x1p-20);
+      if (digest_of(n, 1) != first) suspect = n;
+    }
+    suspect = trial_->subject().comm->all_reduce(suspect, MPI_MAX);
+    if (suspect >= 0) checks_.require_no_memory(suspect, amplitude);
   }
 
   void write_recipe() {

@@ -56,6 +56,7 @@ struct Signature {
   std::optional<StepProjections> as_stored{};
   /// The share by which round-off may move what a step makes of its source.
   double source_round_off = 0;
+  double loud_amplitude = 0;  ///< Of a probe that drowns the sources.
   bool amplitudes_suffice = false;
   /// If it is not empty, why these cannot tell the problem from another.
   std::string why_unidentified{};

@@ -152,13 +152,37 @@ void StepChecks::require_same_sketch(const Sketch& departure) const {
 
 // A few nodes that depart are lost in the norm of a large grid. Most solvers repeat every bit.
 void StepChecks::require_replay(const Sketch& departure) {
-  constexpr double kWorstOverTypical = 4;
   require_same_sketch(departure);
   if (departure.is_zero()) return;
-  change(true);
+  repeats_bits_ = false;
+  require_same_values([this] { change(true); }, [] {});
+}
+
+// What a step remembers may change too slowly to show in the next call.
+void StepChecks::require_no_memory(std::int64_t n, std::optional<double> amplitude) {
+  constexpr int kCallsBetween = 32;
+  const auto gently = [&] {
+    load_gentle_state();
+    trial_->step(n);
+  };
+  const auto take = [&] {
+    if (!amplitude) return gently();
+    load_probe(*amplitude);
+    trial_->step(n);
+  };
+  require_same_values(take, [&] {
+    for (int call = 0; call < kCallsBetween / (amplitude ? 4 : 1); ++call) gently();
+  });
+}
+
+void StepChecks::require_same_values(const std::function<void()>& take,
+                                     const std::function<void()>& between) {
+  constexpr double kWorstOverTypical = 4;
+  take();
   std::vector<double> sizes = state_->largest();
   const StateCopy first = trial_->copy_state();
-  change(true);
+  between();
+  take();
   first.add_to_state(-1);
   const std::vector<double> apart = state_->largest();
   for (std::size_t i = 0; i < sizes.size(); ++i)

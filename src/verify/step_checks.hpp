@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <initializer_list>
 #include <optional>
 #include <string>
@@ -49,6 +50,10 @@ class StepChecks {
   bool climb_ladder(bool sources_are_known);
   /// In place of that, for a step that gets no further test. A state of rest shows nothing.
   void require_replay_of_noise();
+  /// Whether every replay so far has given the same bits.
+  [[nodiscard]] bool repeats_bits() const { return repeats_bits_; }
+  /// Takes step `n` twice, from a probe or else from the gentle state, with other calls between.
+  void require_no_memory(std::int64_t n, std::optional<double> amplitude);
   /// In place of all these, if the identity is complete and only answers are wanted.
   void resume();
 
@@ -95,6 +100,7 @@ class StepChecks {
   /// Returns the difference of two results of one step.
   Sketch replay_and_find_constants();
   void require_replay(const Sketch& departure);
+  void require_same_values(const std::function<void()>& take, const std::function<void()>& between);
   /// The same without the values one by one, which take two more steps if any differs.
   void require_same_sketch(const Sketch& departure) const;
   void require_same_source();
@@ -131,6 +137,7 @@ class StepChecks {
   std::optional<Sketch> samples_;
   std::optional<Tiles> typical_answer_;
   std::optional<LocalBends> local_bends_;
+  bool repeats_bits_ = true;
   double top_rung_ = 0;
   double own_amplitude_ = 0;  ///< Of a step's sources, or a little under the start's.
 };

@@ -71,11 +71,10 @@ class Tiles {
   /// Collective. The arrays in which a tile differs from `sums` by more than `share` of its size.
   [[nodiscard]] std::vector<std::size_t> departures(std::span<const double> sums,
                                                     double share) const;
-
- private:
   /// Of this rank's tile at that `place`.
   [[nodiscard]] std::size_t array_at(std::size_t place) const;
 
+ private:
   const comm::Communicator* comm_;
   Tiling tiling_;
   std::vector<Projection> projections_;

@@ -121,10 +121,28 @@ TEST(Remedy, ALoneValueIsKeptOnlyIfNoStuckBitExplainsIt) {
       {"a random release that follows its rank", {jump(2), on(1, 3), on(1, 4)}, on(2, 1), adopt},
       {"one that has not moved", {jump(2), on(1, 3), on(1, 4)}, on(1, 1), go_back},
   });
-  EXPECT_TRUE(needs_probe({std::vector{jump(1)}}, lone(1, 1)));
-  EXPECT_FALSE(needs_probe({probed(Origin::flip)}, lone(1, 1)));
+  EXPECT_EQ(probe_for({std::vector{jump(1)}}, lone(1, 1)), Origin::to_probe);
+  EXPECT_EQ(probe_for({probed(Origin::flip)}, lone(1, 1)), Origin::unknown);
   EXPECT_NE(probe_due(std::vector{lone(1, 1, Origin::to_probe)}, 110), nullptr);
   EXPECT_EQ(probe_due(probed(Origin::solver), 110), nullptr);
+}
+
+TEST(Remedy, ALoneValueOfRandomSizeIsKeptOnlyIfItsStepAddsToIt) {
+  const std::vector tries{jump(2), lone(3, 0)};
+  const auto raised = [](Origin answer) {
+    return std::vector{jump(2), lone(3, 0), lone(4, 0, Origin::to_raise), lone(4, 0, answer)};
+  };
+  EXPECT_EQ(probe_for({tries}, lone(4, 0)), Origin::to_raise);
+  EXPECT_EQ(probe_for({tries}, lone(4, 0, Origin::unknown, 8)), Origin::unknown);
+  EXPECT_EQ(probe_for({tries}, lone(4e9, 0)), Origin::unknown);
+  EXPECT_EQ(probe_for({std::vector{jump(2), lone(3, 1)}}, lone(4, 1)), Origin::unknown);
+  EXPECT_EQ(probe_for({raised(Origin::overwritten)}, lone(5, 0)), Origin::unknown);
+  expect_table({
+      {"a random release", raised(Origin::added), lone(1, 0), adopt},
+      {"a bad word", raised(Origin::overwritten), lone(1, 0), go_back},
+      {"garbage after a release", raised(Origin::added), lone(1e9, 0), go_back},
+      {"another value", raised(Origin::added), lone(1, 0, Origin::unknown, 8), go_back},
+  });
 }
 
 TEST(Probe, ShowsAVastFlipInAForcedCell) {

@@ -159,6 +159,13 @@ TEST_P(Unsummed, AStuckBitIsNeverKept) {
   run.expect_right_end();
 }
 
+TEST_P(Unsummed, ARandomReleaseIntoOneCellFinishes) {
+  std::vector<int> codes;
+  for (const float amount : {-1000.0F, -1100.0F, -1050.0F, -1200.0F, -900.0F})
+    codes.push_back(run.next({releasing(240, amount)}));
+  EXPECT_THAT(codes, ElementsAre(70, 70, 70, 70, 0));
+}
+
 TEST_P(Unsummed, NoNumberOfOverflowsIsKept) {
   const Edit in_float = [](Lake& lake) {
     const auto overflow = [](double energy) { return energy < 1e38 ? energy : HUGE_VAL; };
@@ -250,6 +257,19 @@ TEST(InSmallUnits, AFlipIsNoUnderflow) {
     Starts run({compress, Water::damped});
     EXPECT_EQ(run.next({shrinking, striking(240, 5 * unit)}), 70);
     EXPECT_EQ(run.next({shrinking}), 0);
+  }
+}
+
+TEST(InSmallUnits, NorIsOneInAnOnset) {
+  for (const Compress compress : {Compress::round_off, Compress::off}) {
+    const float unit = compress == Compress::off ? 0x1p-60F : 0x1p-90F;
+    const Edit beginning = [=](Lake& lake) {
+      lake.u *= 0;
+      lake.solver.sources = [=](auto n) { return std::vector{n >= 235 ? 1e-2 * unit : 0}; };
+    };
+    Starts run({compress, Water::damped});
+    EXPECT_EQ(run.next({beginning, striking(240, 5 * unit)}), 70);
+    EXPECT_EQ(run.next({beginning}), 0);
   }
 }
 

@@ -30,3 +30,104 @@ def test_an_array_that_pushes_one_node_is_no_output(shake: float, tmp_path: Path
         assert "is not linear" in start(solve, f"read{push}", 41, push)
     for last in 40, 41:
         assert not start(solve, "output", last, 0)""".replace("SHAKE", str(shake)), tmp_path)
+
+
+# Strings in float32. `act(n, w, image, gate)` is the rest of a step, on the first rank.
+STRINGS = GRID.replace("SHAPE", "1024, 1, 512").replace("steps=4000", "steps=60") + """
+    def solve(run, rows, where, last, act, form="step", first=0):
+        w, image = np.zeros((2, *where[1][1]), "f4")
+        w += np.float32(first)
+        def advance(amplitudes, n=0):
+            w[...] = np.roll(w, 1, 2)
+            if form == "image" and n % 10 == 0:
+                image[...] += w * w
+            if rows.start == 0:
+                w[4, 0, 0] += amplitudes[0]
+                act(n, w[:, 0], image[:, 0], amplitudes[-1])
+        def sources(n):
+            return [float(n < 40), float(n >= 45)][:1 if form == "constant" else 2]
+        run.protect_field("w", w, *where)
+        if form == "image":
+            run.protect_field("image", image, *where)
+            run.no_inputs()
+        solver = dict(step=lambda n: advance(sources(n), n))
+        if form in ("advance", "constant"):
+            solver = dict(advance=advance, sources=sources)
+        run.solve(**solver, energy=lambda: float(np.sum(w * w, dtype=float)), last_step=last)
+    def valve(string, loss, opens):
+        def act(n, w, image, gate):
+            w[string, 8:72] *= np.float32(1 - loss * opens(n, gate))
+        return act"""
+
+
+@pytest.mark.parametrize("form", ["step", "advance"])
+def test_a_valve_that_opens_later_may_not_move(form: str, tmp_path: Path) -> None:
+    check(STRINGS + """
+    form, later = words[0], lambda n, gate: gate
+    assert not start(solve, "out", 50, valve(4, 1e-4, later), form)
+    for string, loss in (5, 1e-4), (300, 1e-4), (4, 0):
+        assert "another problem" in start(solve, "out", 50, valve(string, loss, later), form)
+    assert not start(solve, "out", 50, valve(4, 1.001e-4, later), form, ranks=1)
+    if form == "step":
+        assert not start(solve, "shut", 44, valve(4, 0, later))
+        assert not start(solve, "shut", 50, valve(4, 1e-4, later))
+        assert "step 45" in start(solve, "shut", 50, valve(4, 0, later))""", tmp_path, form)
+
+
+def test_nor_may_one_that_is_open_beside_a_source(tmp_path: Path) -> None:
+    check(STRINGS + """
+    always = lambda n, gate: 1
+    assert not start(solve, "out", 50, valve(4, 2e-4, always), "constant")
+    for string in 0, 1, 2, 3, 5:
+        assert "another problem" in start(solve, "out", 50, valve(string, 2e-4, always), "constant")
+    assert not start(solve, "out", 50, valve(4, 2.001e-4, always), "constant")""", tmp_path)
+
+
+def test_a_later_step_may_not_bend_a_few_nodes_unseen(tmp_path: Path) -> None:
+    check(STRINGS + """
+    def drag(n, w, image, gate):
+        w[4, 8:72] -= gate * np.clip(np.float32(5e-4) * w[4, 8:72], -1e-5, 1e-5)
+    assert not start(solve, "out", 50, drag)
+    assert "is not linear" in start(solve, "out", 51, drag)""", tmp_path)
+
+
+def test_a_few_weights_of_an_image_may_not_change(tmp_path: Path) -> None:
+    check(STRINGS + """
+    def weighing(weight, nodes):
+        def act(n, w, image, gate):
+            if n % 10 == 0:
+                image[nodes] += np.float32(weight) * w[nodes]**2
+        return act
+    assert not start(solve, "out", 50, weighing(0, np.s_[4, 8:16]), "image")
+    assert "no energy" in start(solve, "out", 50, weighing(0.03, np.s_[4, 8:16]), "image")
+    assert not start(solve, "out", 50, weighing(1e-6, np.s_[5:]), "image", ranks=1)""", tmp_path)
+
+
+@pytest.mark.parametrize("opens", [0, 45])
+def test_a_slow_rotor_that_is_not_protected_is_refused(opens: int, tmp_path: Path) -> None:
+    check(STRINGS + """
+    rotor = np.zeros(1, "f4")
+    def act(n, w, image, gate):
+        if n >= int(words[0]):
+            rotor[0] += np.float32(1e-3) * (np.tanh(w[9, 9]**2) - rotor[0] / 10)
+            w[9, 9] -= np.float32(0.02) * rotor[0] * w[9, 9]
+    assert "gave two results" in start(solve, "out", 60, act, "step", 1)""", tmp_path, opens)
+
+
+def test_an_energy_in_float_may_underflow_in_an_onset(tmp_path: Path) -> None:
+    check("""
+    u, inputs = np.zeros((8, 8, 8), "f4"), [0.0]
+    def advance(amplitudes):
+        u[...] = np.roll(u, 1, 2)
+        push = np.float32(amplitudes[0])
+        inputs[0] += float(np.sum(push * (2 * u[:, :, 0] + push)))
+        u[:, :, 0] += push
+    def report():
+        net_input, inputs[0] = inputs[0], 0.0
+        return float(np.sum(u * u)), net_input
+    with sbx.Run(comm, steps=200, checkpoint_folder="out", compress="round_off", progress=False,
+                 checkpoint_every_steps=10) as run:
+        run.protect_field("u", u, (16, 8, 8), ((8 * comm.rank, 0, 0), (8, 8, 8)))
+        run.no_inputs()
+        run.solve(advance=advance, sources=lambda n: [np.exp(-((n - 300) / 40)**2)],
+                  energy=lambda: float(np.sum(u * u)), report=report)""", tmp_path)

@@ -44,4 +44,11 @@ Origin origin_by_probe(const LoneValue& suspect, const LoneValue& probed) {
   return follows ? Origin::flip : Origin::solver;
 }
 
+// A step passes some of a value on to its neighbours, or adds its own rate to it.
+Origin origin_by_rise(const LoneValue& suspect, double value) {
+  constexpr double kMostFactor = 16;
+  const double factor = std::abs(value / (kProbeRise * (suspect.after - suspect.before)));
+  return factor > 1 / kMostFactor && factor < kMostFactor ? Origin::added : Origin::overwritten;
+}
+
 }  // namespace sbx::run

@@ -50,10 +50,33 @@ Origin origin_of_repeat(const Situation& situation, const Sighting& now) {
     if (then.lone.step != now.lone.step || !is_same(then, now, situation.fidelity)) continue;
     // A stuck bit stays at its place in memory.
     if (then.lone.place != now.lone.place) return Origin::solver;
-    if (then.lone.origin != Origin::unknown && origin != Origin::flip)
+    if (then.lone.origin != Origin::unknown && then.lone.origin < Origin::to_raise &&
+        origin != Origin::flip)
       origin = then.lone.origin == Origin::flip ? Origin::flip : Origin::solver;
   }
   return origin;
+}
+
+/// What is known of a lone value whose jump has another size in each try, where no rank can be
+/// moved. Flips of random bits are far apart in size, or each has a bit that explains it.
+Origin origin_of_random(const Situation& situation, const Sighting& now) {
+  constexpr double kMostScatter = 1e4;
+  if (situation.fidelity == Fidelity::lossy || now.lone.step == 0 || now.machine > 0 ||
+      now.spread != Spread::one_value || now.cause == Setback::kNotFinite)
+    return Origin::unknown;
+  int tries = 1;
+  Origin origin = Origin::unknown;
+  bool are_all_flips = now.lone.mended != 0;
+  for (const Sighting& then : situation.earlier) {
+    if (!is_jump(then) || !overlap(then, now)) continue;
+    ++tries;
+    const double ratio = std::abs(then.size / now.size);
+    if (!(ratio < kMostScatter && ratio > 1 / kMostScatter)) return Origin::unknown;
+    if (then.lone.step != now.lone.step || then.lone.place != now.lone.place) continue;
+    origin = std::max({origin, Origin::to_raise, then.lone.origin});
+    are_all_flips &= then.lone.mended != 0;
+  }
+  return tries < kMostTries || are_all_flips ? Origin::unknown : origin;
 }
 
 bool has_same_size(const Situation& situation, const Sighting& now) {
@@ -89,7 +112,10 @@ bool has_come_again(const Situation& situation, const Sighting& now) {
   }
   if (!is_last_try || now.cause == Setback::kNotFinite) return false;
   // A bad word of memory also gives another size in each try, but only on its machine.
-  if (now.spread == Spread::one_value) return now.machine > 0 && has_moved && now.step > 0;
+  if (now.spread == Spread::one_value) {
+    return now.machine > 0 ? has_moved && now.step > 0
+                           : origin_of_random(situation, now) == Origin::added;
+  }
   // Restarts all round alike. Passes in one process do not, and chaos parts them.
   const bool may_part =
       situation.fidelity == Fidelity::round_off && situation.way_back == WayBack::no_checkpoint;
@@ -180,9 +206,13 @@ Remedy remedy_for(const Situation& situation, const Sighting& now) {
                                           : remedy_for_change(situation, now);
 }
 
-bool needs_probe(const Situation& situation, const Sighting& now) {
-  return now.machine == 0 && origin_of_repeat(situation, now) == Origin::to_probe &&
-         has_same_size(situation, now);
+Origin probe_for(const Situation& situation, const Sighting& now) {
+  if (!has_same_size(situation, now)) {
+    return origin_of_random(situation, now) == Origin::to_raise ? Origin::to_raise
+                                                                : Origin::unknown;
+  }
+  return now.machine == 0 && origin_of_repeat(situation, now) == Origin::to_probe ? Origin::to_probe
+                                                                                  : Origin::unknown;
 }
 
 const Sighting* probe_due(std::span<const Sighting> earlier, std::int64_t step) {
@@ -190,8 +220,9 @@ const Sighting* probe_due(std::span<const Sighting> earlier, std::int64_t step) 
   int unanswered = 0;
   for (const Sighting& then : earlier) {
     if (then.lone.step != step || then.lone.origin == Origin::unknown) continue;
-    if (then.lone.origin == Origin::to_probe) suspect = &then;
-    unanswered += then.lone.origin == Origin::to_probe ? 1 : -1;
+    const bool asks = then.lone.origin == Origin::to_probe || then.lone.origin == Origin::to_raise;
+    if (asks) suspect = &then;
+    unanswered += asks ? 1 : -1;
   }
   return unanswered > 0 ? suspect : nullptr;
 }

@@ -51,8 +51,9 @@ enum class Remedy : std::uint8_t {
 
 Remedy remedy_for(const Situation& situation, const Sighting& now);
 
-/// Whether the next try must probe this jump's lone value, before a repeat may be kept.
-bool needs_probe(const Situation& situation, const Sighting& now);
+/// How the next try must probe this jump's lone value, before a repeat may be kept. It is `unknown`
+/// if it need not.
+Origin probe_for(const Situation& situation, const Sighting& now);
 /// The sighting whose probe is due in this step, or null.
 const Sighting* probe_due(std::span<const Sighting> earlier, std::int64_t step);
 

@@ -32,6 +32,7 @@ struct Bits {
   [[nodiscard]] std::int64_t mask() const { return (std::int64_t{1} << count) - 1; }
 };
 constexpr Bits kSpread{8, 2};
+constexpr Bits kOrigin{8, 3};  ///< Of a lone value, which has no machine.
 constexpr Bits kMachine{10, 13};
 constexpr Bits kStart{23, 18};
 constexpr Bits kStepAfterFirst{41, 22};
@@ -82,9 +83,10 @@ bool SetbackNotes::add(const Sighting& sighting) const {
           kMachine.put(sighting.machine) | kStart.put(start_) | kStepAfterFirst.put(offset),
       sighting.first_step, sighting.last_step, std::bit_cast<std::int64_t>(sighting.size)};
   if (const LoneValue& lone = sighting.lone; lone.step > 0) {
-    write({kOfLoneValue | kSpread.put(static_cast<int>(lone.origin)) | kStart.put(start_) |
+    write({kOfLoneValue | kOrigin.put(static_cast<int>(lone.origin)) | kStart.put(start_) |
                kStepAfterFirst.put(lone.step - sighting.first_step),
-           std::bit_cast<std::int64_t>(lone.place), std::bit_cast<std::int64_t>(lone.mended), 0});
+           std::bit_cast<std::int64_t>(lone.place), std::bit_cast<std::int64_t>(lone.mended),
+           std::bit_cast<std::int64_t>(lone.after - lone.before)});
   }
   return write(words);
 }
@@ -147,11 +149,12 @@ std::vector<Sighting> SetbackNotes::read() {
     if (found == by_start.end()) continue;
     Sighting& sighting = all[found->second];
     // A probe leaves a note before its step, and its answer after.
-    if (sighting.lone.origin == Origin::flip) continue;
+    if (sighting.lone.origin == Origin::flip || sighting.lone.origin == Origin::added) continue;
     sighting.lone = {.step = sighting.first_step + kStepAfterFirst.get(words[0]),
                      .place = std::bit_cast<std::uint64_t>(words[1]),
+                     .after = std::bit_cast<double>(words[3]),
                      .mended = std::bit_cast<double>(words[2]),
-                     .origin = static_cast<Origin>(kSpread.get(words[0]))};
+                     .origin = static_cast<Origin>(kOrigin.get(words[0]))};
   }
   return all;
 }

@@ -24,7 +24,8 @@ from tests.faults.harness.trial import Trial
 
 LINGER_S = 20
 OF_THE_PROBLEM = tuple(b"sbx.identity." + name for name in (
-    b"answer", b"steps", b"step_parts", b"start", b"start_parts", b"probes", b"receivers"))
+    b"answer", b"steps", b"step_parts", b"start", b"start_parts", b"probes", b"receivers",
+    b"unlike_steps", b"deposits"))
 MUST_COUNT = ("saves", "durable reports", "exchanges", "blocks by value", "copies read", "states")
 
 

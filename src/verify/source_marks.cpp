@@ -351,11 +351,11 @@ void StoredSourceMarks::compare(Trial& trial, const Signature& signature, std::i
   }
   if (suspects_ % 2 == 0) return;
   stored_->by_amplitudes ? compare_amplitudes(trial, steps_done, found)
-                         : compare_parts(*subject.comm, signature, steps_done, found);
+                         : compare_parts(subject, signature, steps_done, found);
 }
 
 // The parts are of the arrays with energy, which another energy function may count otherwise.
-void StoredSourceMarks::compare_parts(const comm::Communicator& comm, const Signature& signature,
+void StoredSourceMarks::compare_parts(const Subject& subject, const Signature& signature,
                                       std::int64_t steps_done, Comparison& found) const {
   const auto has_energy = [](std::uint8_t role) { return role == 0; };
   if (!signature.recipe ||
@@ -372,8 +372,9 @@ void StoredSourceMarks::compare_parts(const comm::Communicator& comm, const Sign
     peaks[part] = std::max(peaks[part], std::abs(sums_[i]));
   }
   std::int64_t n = then.empty() ? end : 0;
-  while (n < end && !parts[n].has_odd_part(then[n], peaks, marks_->strongest)) ++n;
-  n = comm.all_reduce(n, MPI_MIN);
+  const double strongest = std::max(marks_->strongest, drowned_by_the_sweep(subject) / kFloatShare);
+  while (n < end && !parts[n].has_odd_part(then[n], peaks, strongest)) ++n;
+  n = subject.comm->all_reduce(n, MPI_MIN);
   if (n < end) found.difference = describe_moved_source(*stored_, n, n);
 }
 

@@ -37,8 +37,8 @@ class StoredSourceMarks {
 
  private:
   void compare_amplitudes(Trial& trial, std::int64_t steps_done, Comparison& found) const;
-  void compare_parts(const comm::Communicator& comm, const Signature& signature,
-                     std::int64_t steps_done, Comparison& found) const;
+  void compare_parts(const Subject& subject, const Signature& signature, std::int64_t steps_done,
+                     Comparison& found) const;
 
   const Identity* stored_;
   const SourceMarks* marks_;

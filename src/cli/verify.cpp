@@ -202,12 +202,24 @@ std::string fault_of_machines(const Catalog& catalog, const Json& checkpoints,
   return "";
 }
 
+/// A repair leaves such a store on a disk that fills just as it is made.
+bool was_never_written(const Path& root) {
+  const auto files = checkpoint::posix_file_system();
+  const checkpoint::Store store(*files, root);
+  const checkpoint::Inventory held = store.inventory();
+  return store.folders().empty() && !held.start && held.pieces.empty() && held.damaged.empty();
+}
+
 /// Why the run fails, or nothing. Any damage counts.
 std::string fault_of(const NamedArchive& named, const Catalog& catalog, const Json& checkpoints,
                      const LoggedSaves& logged, const std::optional<Share>& share,
                      bool is_one_step) {
-  const bool is_unsaved = (logged.has_started && !logged.has_saved) || catalog.is_unused();
-  if (checkpoints.empty()) return is_unsaved ? kNotSavedYet : "no checkpoint";
+  if (checkpoints.empty()) {
+    const bool is_blank = !catalog.has_archive() && !catalog.machines().empty() &&
+                          std::ranges::all_of(catalog.machines(), was_never_written);
+    const bool is_unsaved = (logged.has_started || is_blank) && !logged.has_saved;
+    return is_unsaved || catalog.is_unused() ? kNotSavedYet : "no checkpoint";
+  }
   if (!catalog.damaged_records().empty() ||
       std::any_of(checkpoints.begin(), checkpoints.end(),
                   [](auto& one) { return !one["damaged"].empty(); })) {

@@ -1,6 +1,7 @@
 // The archive of a stored run, as one machine sees and completes it without opening that run.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "store/held_runs.hpp"
@@ -14,6 +15,9 @@ struct Rereading {
   std::int64_t read_bytes = 0;
   std::int64_t skipped_bytes = 0;
   double read_s = 0;
+  /// If given, the reading goes on from this job's `ReadNotes`, and adds to them.
+  std::string job{};
+  std::function<void()> on_noted{};
 
   double whole_s() const {
     if (read_bytes == 0) return 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 #include <set>
 #include <sstream>
 #include <system_error>
@@ -403,12 +404,20 @@ std::int64_t Store::prune(const Retention& retention, const Lease& lease) const 
   });
   for (const PieceId& piece : retention.surplus) others.push_back(piece_name(piece));
   std::atomic<std::int64_t> deleted = 0;
+  // A file that cannot be deleted must not keep the others.
+  std::exception_ptr failure;
+  std::once_flag first_failure;
   const auto delete_all = [&](const std::vector<std::string>& names) {
     std::atomic<std::size_t> next = 0;
     const std::function<void()> work = [&] {
       for (std::size_t i = next++; i < names.size() && lease(); i = next++) {
-        gate().delete_through(own / names[i]);
-        ++deleted;
+        try {
+          gate().delete_through(own / names[i]);
+          ++deleted;
+        } catch (const std::system_error& error) {
+          if (is_gone(error.code())) throw;
+          std::call_once(first_failure, [&] { failure = std::current_exception(); });
+        }
       }
     };
     const std::size_t threads = std::min(names.size() / kDeletionsPerThread, kMostDeletingThreads);
@@ -416,9 +425,11 @@ std::int64_t Store::prune(const Retention& retention, const Lease& lease) const 
   };
   // Manifests go first, so that a crash leaves none that names a deleted piece.
   delete_all(manifests);
-  if (deleted < std::ssize(manifests)) return deleted;
-  if (deleted > 0) files_->sync_folder(own);
-  delete_all(others);
+  if (deleted == std::ssize(manifests)) {
+    if (deleted > 0) files_->sync_folder(own);
+    delete_all(others);
+  }
+  if (failure) std::rethrow_exception(failure);
   return deleted;
 }
 

@@ -191,6 +191,12 @@ bool name_leads_to(FileSystem& files, const Path& folder, const Path& store) {
   return place_of(files, base_of(store), folder) == store.lexically_relative(base_of(store));
 }
 
+void lead_name_to(FileSystem& files, const Path& folder, const Path& store) {
+  const Path base = base_of(store);
+  if (!place_of(files, base, folder))
+    Register(files, base).hand_over(store.lexically_relative(base), own_place(folder));
+}
+
 bool is_unadopted_branch(FileSystem& files, const Path& store, std::uint64_t run) {
   const Path base = base_of(store);
   return Register(files, base).is_unadopted_branch(store.lexically_relative(base), run);
@@ -311,6 +317,10 @@ std::vector<RunStore> StoreFinder::list(FileSystem& files) {
     listed.address = {place.string(), store.owner};
     listed.manifests = std::move(store.manifests);
     listed.folders = Store(files, whole(place)).folders();
+    std::istringstream names(listed.folders);
+    for (std::string folder; std::getline(names, folder);) {
+      if (place_of(files, base_, folder) == place) listed.found_by = folder;
+    }
     // With a roster, its start has claimed the folder already.
     listed.is_orphan = store.start && !listed.folders.empty() &&
                        Register(files, base_).is_unadopted_branch(place, run);

@@ -40,7 +40,10 @@ struct RunStore {
   std::string folders;
   /// A branch that no folder has adopted, and that none seen from this machine has last started in.
   bool is_orphan = false;
-  static auto fields(auto& s) { return std::tie(s.address, s.manifests, s.folders, s.is_orphan); }
+  std::string found_by{};  ///< The folder whose name leads to it, if any.
+  static auto fields(auto& s) {
+    return std::tie(s.address, s.manifests, s.folders, s.is_orphan, s.found_by);
+  }
 };
 
 void remove_tree(FileSystem& files, const Path& path);
@@ -52,6 +55,8 @@ Path place_apart(const Path& folder, std::uint64_t run);
 Path base_of(const Path& store);
 /// Whether a start in `folder` comes to this run's store, if no mark leads it elsewhere.
 bool name_leads_to(FileSystem& files, const Path& folder, const Path& store);
+/// Makes it so, unless that name leads to some store already.
+void lead_name_to(FileSystem& files, const Path& folder, const Path& store);
 /// Whether the store was made for a branch that no folder has adopted.
 bool is_unadopted_branch(FileSystem& files, const Path& store, std::uint64_t run);
 

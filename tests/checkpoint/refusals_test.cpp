@@ -151,6 +151,21 @@ TEST(Refusals, ABackupThatIsUnpackedBesideALaterFolderCounts) {
   EXPECT_EQ(disk.list(backup.parent_path()).size(), 1);
 }
 
+TEST(Pruning, GoesPastAFileThatCannotBeDeleted) {
+  Disk disk;
+  const SetId saved{{1, 1}, 1, 10};
+  const Store store(disk, "/store", saved.incarnation);
+  store.claim();
+  for (int rank = 0; rank < 4; ++rank) store.put(piece_name({saved, rank}), 1, Buffer(3));
+  bool has_failed = false;
+  disk.before = [&](Disk::Call call) {
+    if (call == Disk::Call::rename && !std::exchange(has_failed, true))
+      throw std::system_error(std::make_error_code(std::errc::io_error));
+  };
+  EXPECT_THROW(store.prune({saved, {}, {}}, [] { return true; }), std::system_error);
+  EXPECT_EQ(store.inventory().pieces.size(), 1);
+}
+
 TEST(Refusals, OfAFileAndItsBackupTheWholeOneStays) {
   const Incarnation old{1, 1};
   const Buffer whole(100, std::byte{7});

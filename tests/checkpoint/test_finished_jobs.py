@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.checkpoint.folders import PRELUDE, exported, start
-from tests.support.mpirun import BUILD, PYTHON, Command, needs_open_mpi, run
+from tests.checkpoint.folders import PRELUDE, exported, preload, start
+from tests.support.mpirun import BUILD, PYTHON, Command, declared, needs_open_mpi, run
 from tests.wave.solver import small_shot, solve, start as start_wave, wait, write_run
 
 pytestmark = needs_open_mpi
@@ -39,6 +39,25 @@ TEAMS = """
 TENDS = """
     sbx.assign_archives(comm, ".", "archives")"""
 
+# Each reading of an archived piece is slow enough to be noted, and leaves the file `read`.
+SLOW_ARCHIVE = r"""
+    #define _GNU_SOURCE
+    #include <dlfcn.h>
+    #include <fcntl.h>
+    #include <stdio.h>
+    #include <string.h>
+    #include <unistd.h>
+    ssize_t pread(int file, void *bytes, size_t count, off_t offset) {
+      char link[32], name[4096] = {0};
+      sprintf(link, "/proc/self/fd/%d", file);
+      if (readlink(link, name, sizeof name - 1) > 0 && strstr(name, "/archives/") &&
+          strstr(name, ".piece")) {
+        close(creat("read", 0600));
+        usleep(101000);
+      }
+      return ((typeof(&pread))dlsym(RTLD_NEXT, "pread"))(file, bytes, count, offset);
+    }"""
+
 
 def archived_step(root: Path, archive: str) -> float:
     return float(exported(root, archive, stores=archive).min())
@@ -52,6 +71,24 @@ def test_a_survey_takes_all_its_shots_and_gives_70_until_each_is_archived(tmp_pa
     (tmp_path / "archives/blocked").unlink()
     start(TENDS, tmp_path)
     assert archived_step(tmp_path, "archives/blocked") == 20
+
+
+def test_a_restart_goes_on_with_the_last_test(tmp_path: Path,
+                                              monkeypatch: pytest.MonkeyPatch) -> None:
+    preload(tmp_path, monkeypatch, SLOW_ARCHIVE)
+
+    def reads(job: str, number: int) -> bool:
+        (tmp_path / "read").unlink(missing_ok=True)
+        with declared(SBX_JOB=job, SBX_JOB_START=str(number)):
+            start(SHOTS, tmp_path, "shot")
+        return (tmp_path / "read").exists()
+
+    assert reads("a", 1) and not reads("a", 2)
+    piece = max(tmp_path.glob("archives/shot/**/*.piece"))
+    whole = piece.read_bytes()
+    piece.write_bytes(bytes(len(whole)))
+    assert reads("a", 3) and max(tmp_path.glob("archives/shot/**/*.piece")).read_bytes() == whole
+    assert reads("b", 1)
 
 
 def test_an_archive_that_is_back_by_the_jobs_end_fails_nothing(tmp_path: Path) -> None:

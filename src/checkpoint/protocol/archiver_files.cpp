@@ -25,6 +25,7 @@ double cost_of(const PieceSet& set) {
 
 std::set<SetId> Archiver::due_for_reading(const Manifest& manifest) {
   ++drains_;
+  if (std::exchange(doubts_none_, false) && !doubts_all_) return {};
   Retention listed;
   retain(listed, manifest);
   std::set due(listed.pieces.begin(), listed.pieces.end());

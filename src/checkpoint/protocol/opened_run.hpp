@@ -11,6 +11,7 @@ struct OtherRuns::Opened {
   Manifest manifest;       ///< The checkpoint at hand, which is at first the furthest.
   std::set<int> outdated;  ///< Machines that missed its last start, and may take copies.
   bool has_most_stores = false;
+  bool has_later_claim = false;  ///< By a start that has left no roster.
   bool is_large_enough = false;  ///< Whether this job has nearly as many machines as the run.
   Cover cover = Cover::parent;   ///< Of the checkpoint at hand.
   Fallback fallback{};           ///< Likewise.
@@ -21,7 +22,7 @@ struct OtherRuns::Opened {
   std::vector<PieceSet> sets{};  ///< With their present holders.
 
   std::uint64_t run() const { return roster.start.incarnation.run(); }
-  bool is_at_rest() const { return roster.failed.count == 0; }
+  bool is_at_rest() const { return roster.failed.count == 0 && !has_later_claim; }
   bool is_archived() const { return !roster.archived_in.empty(); }
   /// A job that sees less must not take the run's other machines for lost.
   bool is_in_full_view() const { return has_most_stores && is_large_enough; }

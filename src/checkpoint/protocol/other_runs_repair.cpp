@@ -371,7 +371,14 @@ Task<std::set<int>> OtherRuns::make_writable(Opened& other, const Placement& rin
       keepers.push_back(cluster_->keepers()[m]);
   }
   const std::string folder = folder_of(*other.stores);
-  const request::ClaimOther request{folder.empty() ? "" : folder + '\n'};
+  request::ClaimOther request{folder.empty() ? "" : folder + '\n'};
+  // A machine that missed a start may not know that the name has passed to another run.
+  std::set<std::string> names;
+  for (const auto& [machine, store] : *other.stores) {
+    if (other.inventories.contains(machine) && !store.manifests.empty())
+      names.insert(store.found_by);
+  }
+  if (names == std::set{folder}) request.found_by = folder;
   auto round = cluster_->calls().ask_all(keepers, request, cluster_->deadline_s());
   const auto replies = co_await round;
   throw_if_final(replies);

@@ -69,8 +69,8 @@ Task<bool> OtherRuns::shed(const Stores& stores, std::optional<std::size_t> sets
   std::size_t sets = 0;
   try {
     std::optional<Opened> other = co_await open(stores);
-    if (!other || !other->is_at_rest() || !(other->is_in_full_view() || sets_to_undo))
-      co_return false;
+    if (!other || !(other->is_in_full_view() || sets_to_undo)) co_return false;
+    if (const bool is_idle = co_await lies_idle(*other); !is_idle) co_return false;
     const std::function has_extra = [&](const Manifest::Part& part) {
       const int least = other->manifest.least_copies_of(*part.series);
       return sets_to_undo || other->has_more_than(part.set, least);

@@ -35,7 +35,15 @@ No turn is given at a step that takes a snapshot. Output that recalls one array 
 
 A snapshot keeps the boxes of the start that began it. Each machine has them, and a receipt for each part that it has finished. A part goes to a machine that has it, or else its draft, or else to its usual rank, which recalls that box. So other boxes, fewer machines and another first machine lose nothing, and with a local `--out` only a lost machine's parts are written again. To cut by the present boxes would have lost every part in going from 512 machines to 511.
 
-A folder is deleted once no list on any machine names it and nobody writes it: before its step is written again, at a second pass, and at the end.
+A start first deletes the drafts and unfinished folders whose origin its checkpoint lacks. One that asks for no snapshots also gives up the unfinished ones. A finished folder is deleted only when its step is written anew, and no present machine's list names it.
+
+A model tester broke the first version in three ways, all with a local or full `--out`. Each now has a test.
+
+| Script | Cause |
+| --- | --- |
+| `list_of_parts_names_a_lost_machine` | Starts now share a folder's name, so another machine's copy proved a part that the list gave to a lost one. That counts only if all machines see the same list |
+| `earlier_first_machine_loses_its_parts` | The end deleted every folder that no present list named. Each machine now notes that a folder is whole before it is listed |
+| `dead_draft_keeps_the_disk_full` | Dead drafts went only at the end, which a full disk never let come |
 
 ## SEG-Y
 
@@ -47,13 +55,13 @@ These are counts, not timings.
 
 | | |
 | --- | --- |
-| A start, a step, a save | No collective and no byte more, but for a list of steps in `history` |
+| A start, a step, a save | No collective more. `history` has a list of steps, and a start broadcasts a key for each snapshot |
 | A batch | One sync and one note. Through rank 0, also one broadcast and one sum |
 | A snapshot in parts | About 14 more collectives, and two small files for each part and machine |
 | A later turn | A recall of up to one level, with that level's memory on each rank |
 | A fault | The batch under way |
 
-The tester's job of traces ended after 4 losses, where 0.7 had not after 8. In that of the snapshot the storage took 1.4 and 1.6 snapshots' bytes, before the first turn asked for a save.
+The tester's job of traces ended after 4 losses, where 0.7 had not after 8. In that of the snapshot the storage took 1.4 and 1.6 snapshots' bytes before the first turn asked for a save, and 1.0 since.
 
 ## What is left
 

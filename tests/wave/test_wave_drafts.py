@@ -67,7 +67,7 @@ class Site:
 
     def drafts(self) -> list[Path]:
         return [path for path in self.root.glob("**/.progress/**/*")
-                if path.is_file() and path.name != "boxes" and path.suffix != ".receipt"]
+                if path.is_file() and path.suffix not in ("", ".receipt")]
 
 
 @pytest.fixture(scope="module")
@@ -146,6 +146,26 @@ def test_only_a_lost_machines_parts_are_written_again(tmp_path: Path, truth: Sit
     shutil.rmtree(tmp_path / "c")
     assert {Path(path).name for path, _, _ in site.run("bda", "*.parts/*.npy")} == {"2.npy"}
     assert_true_states(site, truth, "b")
+    site.run("abd")
+    assert_true_states(site, truth, "a")
+
+
+def test_an_absent_first_machines_lists_keep_their_parts(tmp_path: Path, truth: Site) -> None:
+    site = Site(tmp_path, False, snapshot_file_limit_gb=IN_PARTS)
+    site.run("abc")
+    site.run("bc", snapshot_file_limit_gb=1)
+    assert_true_states(site, truth, "a")
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+@pytest.mark.parametrize("limit_gb", [1, IN_PARTS], ids=["whole", "in_parts"])
+def test_a_start_frees_the_room_of_a_draft_that_it_will_not_finish(
+        tmp_path: Path, limit_gb: float, is_saved: bool) -> None:
+    site = Site(tmp_path, False, snapshot_file_limit_gb=limit_gb, steps=70)
+    site.run("ab", "state_30.*npy*", last_sync=2 if is_saved else 1, is_slow=is_saved)
+    assert site.drafts()
+    site.run("ab", "traces.npy.*", last_sync=1, snapshot_every_steps=0)
+    assert not list(tmp_path.glob("?/out/**/state_*"))
 
 
 @pytest.mark.parametrize("limit_gb", [1, IN_PARTS], ids=["whole", "in_parts"])

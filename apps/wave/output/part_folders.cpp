@@ -18,6 +18,7 @@ using Names = std::set<std::string>;
 
 constexpr std::string_view kSuffix = ".parts";
 constexpr const char* kBoxes = "boxes";
+constexpr const char* kWhole = "whole";
 
 std::string prefix_of(std::int64_t step) { return fmt::format("state_{}.", step); }
 
@@ -94,6 +95,28 @@ PartFolders::PartFolders(const Team& team, fs::path out, const std::string& star
 
 fs::path PartFolders::progress_of(const std::string& folder) const {
   return out_ / Draft::kFolder / folder;
+}
+
+void PartFolders::note_whole(const std::string& folder) const {
+  if (fs::exists(progress_of(folder) / kWhole)) return;
+  File::go_on(progress_of(folder) / kWhole).sync();
+  File::reopen(progress_of(folder)).sync();
+}
+
+// A folder of 0.7 has nothing in .progress.
+bool PartFolders::is_unfinished(const std::string& name) const {
+  return fs::exists(progress_of(name)) && !fs::exists(progress_of(name) / kWhole);
+}
+
+void PartFolders::drop_all_but(std::span<const std::string> texts) const {
+  if (!team_.is_first_on_machine()) return;
+  std::error_code done_by_another;
+  for (const std::string& name : known_) {
+    const auto has = [&](const std::string& text) { return name.find(text) != std::string::npos; };
+    if (std::ranges::any_of(texts, has) || !is_unfinished(name)) continue;
+    if (name.ends_with(kSuffix)) fs::remove_all(out_ / name, done_by_another);
+    fs::remove_all(progress_of(name), done_by_another);
+  }
 }
 
 std::string PartFolders::find_tiling(const std::string& prefix) const {
@@ -192,10 +215,10 @@ void PartFolders::tidy_here(const std::string& prefix, const Listed& listed) con
     if (superseded.contains(name)) {
       fs::create_directory(aside, done_by_another);
       fs::rename(out_ / name, aside / name, done_by_another);
-    } else if (!known_.contains(name) || listed.by_earlier_roots.contains(name)) {
-      continue;
-    } else if (!prefix.empty() || fs::exists(progress_of(name))) {
-      // The list of another step's folder from 0.7 may be on the disk of an absent root.
+    } else if (!known_.contains(name) || listed.by_earlier_roots.contains(name) ||
+               (prefix.empty() && !is_unfinished(name))) {
+      continue;  // Unless its step is written anew, a list on an absent machine may name it.
+    } else if (name.ends_with(kSuffix)) {
       fs::remove_all(out_ / name, done_by_another);
     }
     fs::remove_all(progress_of(name), done_by_another);

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <functional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,10 @@ class PartFolders {
   [[nodiscard]] Tiling open(std::int64_t step, const std::string& origin, bool is_new,
                             std::vector<Box> boxes);
   [[nodiscard]] std::filesystem::path progress_of(const std::string& folder) const;
+  /// Call it before a list names the folder, since that list's machine may be away later.
+  void note_whole(const std::string& folder) const;
+  /// Deletes this machine's drafts and unfinished folders whose names have none of these texts.
+  void drop_all_but(std::span<const std::string> texts) const;
 
   /// Brings the folders of this step into line with the lists. Collective.
   void tidy(std::int64_t step) const;
@@ -46,6 +51,8 @@ class PartFolders {
     Names current, superseded, by_earlier_roots;
   };
 
+  /// Whether it is a draft, or a folder that no list can name.
+  [[nodiscard]] bool is_unfinished(const std::string& name) const;
   [[nodiscard]] std::string find_tiling(const std::string& prefix) const;
   void on_each_disk(const std::function<void()>& work) const;
   void tidy(const std::string& prefix, const std::string& in_use) const;

@@ -128,23 +128,32 @@ class OwnParts {
 
 }  // namespace
 
+// A part is on its machine, or on a file system that all share. Machines with their own disks may
+// each have a copy of it, but a list must name one that is there.
 bool has_parts(const Team& team, const fs::path& out, const std::string& name) {
   std::string list;
   if (team.is_root()) {
     const auto file = File::reopen(out / name);
-    list = file.head(file.size());
+    list = fmt::format("{:016x}\n{}", file.stamp(), file.head(file.size()));
   }
-  const auto parts = nlohmann::json::parse(team.broadcast(std::move(list))).at("parts");
-  // A part is on its machine, or on a file system that all share.
-  std::vector<std::uint64_t> seen(parts.size());
+  list = team.broadcast(std::move(list));
+  const std::string stamp = list.substr(0, list.find('\n'));
+  const auto parts = nlohmann::json::parse(list.substr(stamp.size())).at("parts");
+  constexpr double kByAny = 1;
+  constexpr double kByItsMachine = 2;
+  std::vector<double> seen(parts.size());
   const auto machine = machine_name();
   for (int i = 0; i < std::ssize(parts); ++i) {
-    if (parts[i].at("machine") != machine && i % team.size() != team.rank()) continue;
-    const auto file = out / parts[i].at("file").get<std::string>();
-    seen[i] = is_proven(file, parts[i].value("stamp", "")) ? 1 : 0;
+    const bool is_own = parts[i].at("machine") == machine;
+    if (!is_own && i % team.size() != team.rank()) continue;
+    if (is_proven(out / parts[i].at("file").get<std::string>(), parts[i].value("stamp", "")))
+      seen[i] = is_own ? kByItsMachine : kByAny;
   }
-  team.sum_each(seen);
-  return std::ranges::count(seen, 0) == 0;
+  // The last says what every part needs.
+  const bool has_own_disk = team.is_first_on_machine() && !is_proven(out / name, stamp);
+  seen.push_back(has_own_disk ? kByItsMachine : kByAny);
+  team.max_each(seen);
+  return std::ranges::min(seen) >= seen.back();
 }
 
 PartsWriter::PartsWriter(const Team& team, const Setup& setup, const Index3& grid,
@@ -226,6 +235,7 @@ bool PartsWriter::write(std::int64_t step, const std::string& name, const std::s
   team_.agree(
       [&] {
         if (own.proofs().empty()) return;
+        folders_.note_whole(tiling.folder);
         for (const auto& path : {out / tiling.folder, out}) File::reopen(path).sync();
       },
       meanwhile_);

@@ -31,7 +31,7 @@ class PartsWriter {
   /// whether its list `name` is published.
   bool write(std::int64_t step, const std::string& name, const std::string& origin,
              const Levels& levels, const GoesOn& goes_on);
-  void tidy_all() const { folders_.tidy_all(); }
+  [[nodiscard]] const PartFolders& folders() const { return folders_; }
 
  private:
   [[nodiscard]] std::vector<std::int64_t> claim_parts(const Tiling& tiling) const;

@@ -47,7 +47,7 @@ set(sbx_long_tests
   stream.test_stream_restarts=50
   wave.test_model_files=45
   wave.test_model_signs=80
-  wave.test_wave_drafts=65
+  wave.test_wave_drafts=85
   wave.test_wave_outputs=70
   wave.test_wave_survey=60)
 

@@ -16,6 +16,9 @@
 namespace sbx::stream {
 namespace {
 
+/// The stamp and the synced size.
+constexpr int kHeadWords = 2;
+
 /// Names the running kernel, or is 0. Copies of one virtual machine may share its boot's id.
 std::uint64_t this_boot() {
   static const std::uint64_t digest = [] {
@@ -64,16 +67,16 @@ std::uint64_t Handover::stamp_of(int file) const {
   return base::checksum(std::as_bytes(std::span(facts)), this_boot());
 }
 
-std::optional<std::vector<std::uint64_t>> Handover::read(int file, std::int64_t blocks) const {
+std::optional<std::vector<std::uint64_t>> Handover::read(int file, std::int64_t size,
+                                                         std::int64_t blocks) const {
   std::ifstream note(path_, std::ios::binary);
-  std::vector<std::uint64_t> words;
-  for (std::uint64_t word = 0;
-       std::ssize(words) <= blocks && note.read(reinterpret_cast<char*>(&word), sizeof word);)
-    words.push_back(word);
-  if (std::ssize(words) <= blocks || !is_open_only_here(file) || words[0] == 0 ||
+  std::vector<std::uint64_t> words(kHeadWords + blocks);
+  if (!note.read(reinterpret_cast<char*>(words.data()),
+                 std::ssize(std::as_bytes(std::span(words)))) ||
+      std::cmp_less(words[1], size) || !is_open_only_here(file) || words[0] == 0 ||
       words[0] != stamp_of(file))
     return std::nullopt;
-  words.erase(words.begin());
+  words.erase(words.begin(), words.begin() + kHeadWords);
   return words;
 }
 
@@ -88,11 +91,14 @@ void Handover::before_change(int file) {
   if (const auto stamp = std::exchange(stamp_, {}); stamp && stamp != stamp_of(file)) end();
 }
 
-void Handover::after_change(int file, std::span<const std::uint64_t> sums) {
+void Handover::after_change(int file, std::int64_t synced_size,
+                            std::span<const std::uint64_t> sums) {
   if (note_ < 0) return;
   if (!stamp_) stamp_ = stamp_of(file);
-  const std::uint64_t stamp = *stamp_;
-  if (!put(note_, 1 + noted_sums_, sums.subspan(noted_sums_)) || !put(note_, 0, {&stamp, 1})) end();
+  const std::array<std::uint64_t, kHeadWords> head{*stamp_,
+                                                   static_cast<std::uint64_t>(synced_size)};
+  if (!put(note_, kHeadWords + noted_sums_, sums.subspan(noted_sums_)) || !put(note_, 0, head))
+    end();
   noted_sums_ = sums.size();
 }
 

@@ -18,14 +18,16 @@ class Handover {
   Handover& operator=(const Handover&) = delete;
   ~Handover();
 
-  /// The checksums up to each of the first `blocks` of the open `file`. Nothing unless it is as
-  /// its last writer left it, and no other process has it open.
-  [[nodiscard]] std::optional<std::vector<std::uint64_t>> read(int file, std::int64_t blocks) const;
+  /// The checksums up to each whole block in the first `size` bytes of the steps. Nothing unless
+  /// those were synced, the open `file` is as its last writer left it, and no other process has it
+  /// open.
+  [[nodiscard]] std::optional<std::vector<std::uint64_t>> read(int file, std::int64_t size,
+                                                               std::int64_t blocks) const;
 
   /// Replaces the note. From here on, put each run of changes to the file between the next two.
   void begin();
   void before_change(int file);
-  void after_change(int file, std::span<const std::uint64_t> sums);
+  void after_change(int file, std::int64_t synced_size, std::span<const std::uint64_t> sums);
 
  private:
   [[nodiscard]] std::uint64_t stamp_of(int file) const;

@@ -75,11 +75,12 @@ bool OutputFile::go_on_in_old_file(std::int64_t size, std::uint64_t expected) {
   if (old_ < 0) return false;
   old_end_ = header_bytes_ + size;
   std::vector<std::byte> rest(size % kBlockBytes);
-  if (auto sums = handover_.read(old_, size / kBlockBytes);
+  if (auto sums = handover_.read(old_, size, size / kBlockBytes);
       sums && read_at(old_, old_end_ - std::ssize(rest), rest) == std::ssize(rest)) {
     const std::uint64_t sum = sums->empty() ? 0 : sums->back();
     if ((rest.empty() ? sum : base::checksum(rest, sum)) == expected) {
       sums_ = std::move(*sums);
+      synced_size_ = size;
       return true;
     }
   }
@@ -104,6 +105,7 @@ bool OutputFile::take_over(std::int64_t size, std::uint64_t expected) {
   ::close(old);
   if (to == end && checksum(size) == expected) return true;
   sums_.clear();
+  synced_size_ = 0;
   return false;
 }
 
@@ -125,7 +127,7 @@ void OutputFile::publish_in_old_file() {
 }
 
 void OutputFile::rest() {
-  if (failure_.empty()) handover_.after_change(descriptor_, sums_);
+  if (failure_.empty()) handover_.after_change(descriptor_, synced_size_, sums_);
 }
 
 // Of two runs that both found no file, only one can make the link. Some disks have no links.
@@ -146,7 +148,11 @@ void OutputFile::write(std::int64_t offset, std::span<const std::byte> bytes) {
   if (failure_.empty()) check(writer_.write(descriptor_, offset, bytes), "write");
 }
 
+// A failed sync is reported only once, and memory still shows its bytes. So the next start could
+// not tell, and must be handed only what a sync has covered.
 std::uint64_t OutputFile::checksum(std::int64_t size) {
+  if (!failure_.empty() || !check(writer_.sync(descriptor_), "sync")) return 0;
+  synced_size_ = size;
   std::vector<std::byte> block;
   std::uint64_t sum = sums_.empty() ? 0 : sums_.back();
   for (auto summed = kBlockBytes * std::ssize(sums_); summed < size; summed += kBlockBytes) {

@@ -35,7 +35,7 @@ class OutputFile {
   void publish(bool hands_over);
   void write(std::int64_t offset, std::span<const std::byte> bytes);
   /// Of the first bytes of the steps. It reads only what the last call has not, so `size` must not
-  /// fall.
+  /// fall. It syncs them too.
   std::uint64_t checksum(std::int64_t size);
   /// Call it after a run of writes and checksums, for the next start's sake.
   void rest();
@@ -61,6 +61,7 @@ class OutputFile {
   int old_ = -1;  ///< If the file goes on in that, until it is published.
   std::int64_t old_end_ = 0;
   std::vector<std::uint64_t> sums_;  ///< Up to each whole block.
+  std::int64_t synced_size_ = 0;     ///< Of the steps' bytes.
   Handover handover_;
   bool has_durable_name_ = false;
   std::string failure_;

@@ -14,6 +14,20 @@ from tests.support.mpirun import BUILD, PYTHON, ROOT, mpirun, needs_open_mpi, ru
 
 pytestmark = needs_open_mpi
 WIDE = 500_000  # Seven such frames fill some blocks of the checksum.
+FAILING_SYNC = """#include <errno.h>
+    #include <stdio.h>
+    #include <string.h>
+    #include <sys/syscall.h>
+    #include <unistd.h>
+    int fsync(int file) {
+      char link[64], path[4096] = "";
+      snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+      if (readlink(link, path, 4095) > 0 && strstr(path, "film/")
+          && !(strstr(path, ".sbx-stream") && !strstr(path, "(deleted)")))
+        return errno = ENOSPC, -1;
+      return syscall(SYS_fsync, file);
+    }
+    int fdatasync(int file) { return fsync(file); }"""
 # Each rank is a machine, and they divide the last axis. Every tenth step is saved. In step
 # `kills_at`, rank 0's machine dies with its disk.
 PROGRAM = """if True:
@@ -162,6 +176,17 @@ def test_a_restart_mends_an_edit_far_from_the_end(tmp_path: Path, is_running: bo
             file.seek(2000)
             file.write(b"edit")
     assert go(tmp_path, wide=WIDE) == unbroken(60, WIDE)
+
+
+def test_a_restart_trusts_no_byte_whose_sync_has_failed(tmp_path: Path) -> None:
+    """Linux reports that only once, and goes on showing the bytes from memory."""
+    (tmp_path / "full.c").write_text(FAILING_SYNC)
+    run(["cc", "-shared", "-fPIC", tmp_path / "full.c", "-o", tmp_path / "full.so"])
+    mpirun(["env", f"LD_PRELOAD={tmp_path}/full.so", *command(tmp_path)], [2], 70)
+    first = os.open(tmp_path / "out/film/movie", os.O_PATH)
+    assert go(tmp_path) == unbroken(60)
+    assert not os.path.samestat(os.fstat(first), os.stat(tmp_path / "out/film/movie"))
+    os.close(first)
 
 
 def test_the_archive_alone_gives_the_file(tmp_path: Path) -> None:

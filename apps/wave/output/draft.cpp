@@ -57,9 +57,11 @@ Draft::Note Draft::take_up(const fs::path& path) {
   return {.beginner = this_process()};
 }
 
+// A head that seems to be there is written too, since its sync may have failed.
 void Draft::put_head(std::string_view head) {
-  if (note_.size > 0 && file_.head(std::ssize(head)) == head) return;
+  const bool is_same = note_.size > 0 && file_.head(std::ssize(head)) == head;
   file_.write(0, std::as_bytes(std::span(head)));
+  if (is_same) return;
   note_.size = std::max(note_.size, std::ssize(head));
   note_.digested = 0;
   note_.digest = 0;

@@ -94,7 +94,8 @@ class OwnParts {
  private:
   void open() {
     const std::string head = head_of(boxes_[left_.front()], levels_.value_bytes);
-    draft_.emplace(progress_ / file_of(left_.front())).put_head(head);
+    Draft& draft = draft_.emplace(progress_ / file_of(left_.front()));
+    if (draft.size() == 0) draft.put_head(head);
     head_bytes_ = std::ssize(head);
   }
 

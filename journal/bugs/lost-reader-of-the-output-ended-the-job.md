@@ -4,6 +4,5 @@ A model tester wrote `lost_log_reader_ends_the_job`. The nodes' output went to a
 
 **Cause.** The shepherd relayed only standard error.
 
-**Fix.** It relays standard output too, where that is a pipe or a socket. A terminal or a file is still the ranks' own, so their buffering stays as it was.
-
-**Test.** `test_ranks_outlive_the_reader_of_their_output`.
+**It is open.** We relayed standard output too, where that is a pipe, and undid it. Another model tester showed that the relay was worse than the bug: machines that share a pipe tore each other's lines into plausible wrong numbers (`machines_tear_each_others_lines`), and a restart or a stop dropped up to 128 KiB that the ranks had written (`restart_drops_output_of_saved_steps`).
+A relay would have to write whole lines, and outlive its ranks.

@@ -39,16 +39,6 @@ def test_ranks_die_with_their_node_even_if_nobody_reads_its_log(tmp_path: Path) 
         wait_for(lambda: not is_alive(int((tmp_path / "pid").read_text())))
 
 
-def test_ranks_outlive_the_reader_of_their_output(tmp_path: Path) -> None:
-    script = 'echo first; until [ -e "$1/go" ]; do sleep 0.05; done; echo second; exec "$0" "$1"'
-    with subprocess.Popen(command(tmp_path, "sh", "-c", script, SOLVER, tmp_path),
-                          stdout=subprocess.PIPE) as job:
-        assert job.stdout and job.stdout.readline() == b"first\n"
-        job.stdout.close()
-        (tmp_path / "go").touch()
-        assert job.wait(PATIENCE_S) == 0
-
-
 @pytest.mark.parametrize("user,greeting", [(os.geteuid(), b""), (65534, b"x")],
                          ids=["idle", "another_users"])
 def test_connections_to_the_shepherd_do_not_stop_its_ranks(tmp_path: Path, user: int,

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/prctl.h>
-#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -34,12 +33,6 @@ std::int64_t oom_kills() {
   return 0;
 }
 
-/// A rank that wrote there itself would then die of SIGPIPE.
-bool can_lose_reader(int descriptor) {
-  struct stat status {};
-  return fstat(descriptor, &status) == 0 && (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode));
-}
-
 constexpr Time kTick{100};
 constexpr Time kLookPeriod{1000};
 
@@ -59,14 +52,12 @@ class Shepherd {
     while (node_alive_ && (!assignment_ || running_ > 0)) {
       wait();
       now_ = clock_.advance(monotonic_now());
-      pass_on_output();
       for (Rank& rank : ranks_) pass_on_errors(rank);
       while (signals_.next()) continue;
       hear_aborts();
       reap();
       check_for_trouble();
     }
-    pass_on_output();
     if (node_alive_ && !failed_) tell(Report{});
   }
 
@@ -78,7 +69,6 @@ class Shepherd {
  private:
   void wait() {
     std::vector<pollfd> sources{{kShepherdSocket, POLLIN, 0}, {signals_.descriptor(), POLLIN, 0}};
-    sources.push_back({output_.read_end.get(), POLLIN, 0});
     for (const Rank& rank : ranks_) sources.push_back({rank.errors.get(), POLLIN, 0});
     poll(sources.data(), sources.size(), kTick.count());
     if (sources.front().revents == 0) return;
@@ -100,18 +90,15 @@ class Shepherd {
                  .log = [this](std::string_view text) { pass_on(text); }});
     // A restart could not replay any input, so there is none.
     const Descriptor nothing(check(open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
-    fcntl(output_.read_end.get(), F_SETFL, O_NONBLOCK);
-    const int output = can_lose_reader(STDOUT_FILENO) ? output_.write_end.get() : STDOUT_FILENO;
     for (const int number : assignment_->local_ranks()) {
       Pipe errors;
       fcntl(errors.read_end.get(), F_SETFL, O_NONBLOCK);
       Environment environment = pmix::admit(number);
       environment.merge(current_environment());
-      const pid_t pid = spawn({assignment_->program,
-                               environment,
-                               {{STDIN_FILENO, nothing.get()},
-                                {STDOUT_FILENO, output},
-                                {STDERR_FILENO, errors.write_end.get()}}});
+      const pid_t pid =
+          spawn({assignment_->program,
+                 environment,
+                 {{STDIN_FILENO, nothing.get()}, {STDERR_FILENO, errors.write_end.get()}}});
       ranks_.push_back({number, pid, std::move(errors.read_end)});
       ++running_;
     }
@@ -140,12 +127,6 @@ class Shepherd {
   void pass_on(std::string_view errors) {
     if (tells_of_mpi_error(errors)) mpi_has_failed_ = true;
     write_all(STDERR_FILENO, std::as_bytes(std::span(errors)));
-  }
-
-  void pass_on_output() {
-    const ssize_t size =
-        assignment_ ? read(output_.read_end.get(), buffer_.data(), buffer_.size()) : 0;
-    if (size > 0) write_all(STDOUT_FILENO, std::as_bytes(std::span(buffer_).first(size)));
   }
 
   /// One read takes all that a pipe can hold.
@@ -234,7 +215,6 @@ class Shepherd {
 
   void fail(Rank& rank, Trouble trouble, std::string what, int exit_code = 0) {
     failed_ = true;
-    pass_on_output();
     pass_on_errors(rank);
     if (mpi_has_failed_ && is_final(exit_code) &&
         PulseReader(pulse_folder(assignment_->folder)).failure().code != exit_code) {
@@ -257,7 +237,6 @@ class Shepherd {
   AwakeClock clock_{monotonic_now(), 5 * kTick};
   Time now_{0};
   Time next_look_{0};
-  Pipe output_;
   std::optional<Assignment> assignment_;
   std::vector<Rank> ranks_;
   int running_ = 0;

@@ -44,6 +44,15 @@ All on `snapshots_hold_up_every_restart`: 8 machines, one lost every 13 s, each 
 The last row repeated in two more runs. After 12 shots, 2 or 3 of 5 starts took a step.
 **Both cases are past what their links can carry,** and the later restarts fail while the nodes alone keep two copies. Steps, a save and one machine's copies need about 15 s of each 13. The lab's job has the same loss rate on 120 times the links.
 
+A later run, on three cores of a host with a load of 70 to 100, counted the snapshots' 256 pieces just after each loss. Only two restarts saved, in both of two such runs, so the script failed.
+
+| After loss | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| With three copies | 160 | 92 | 53 | 18 | 0 | 0 |
+| With one | 0 | 0 | 12 | 66 | 112 | 156 |
+
+So next to no third copy is ever made: those wait for a first save, which comes just before the next loss. From the fourth loss on, a start must wait for 66 second copies or more. Those are 35 s of one link, and a start does not spread them over idle machines as a wave does. No piece was lost.
+
 | Not built | Why not |
 | --- | --- |
 | Waves in the saves' own queue | It needs no merging, but a save would wait for a piece of 435 MB |

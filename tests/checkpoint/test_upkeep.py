@@ -25,6 +25,13 @@ NOTES_READS = r"""
       }
       return ((typeof(&pread))dlsym(RTLD_NEXT, "pread"))(file, bytes, count, offset);
     }"""
+# Once the file `ending` exists, each read of a piece is slow, and sends SIGUSR1.
+STOPS_IN_READS = NOTES_READS.replace(
+    'strstr(name, "/archive/")', '!access("ending", F_OK)').replace(
+    "fclose(notes);", """fclose(notes);
+        extern int kill(pid_t, int);
+        kill(getpid(), 10);
+        usleep(20000);""")
 
 
 def test_a_stop_reads_its_runs_archive_once(tmp_path: Path,
@@ -54,12 +61,7 @@ def test_a_stop_cuts_short_the_last_reading_of_results_and_the_next_job_goes_on(
                   before_steps=lambda n: words and open("ending", "w").close())
     """
     start(program, tmp_path)
-    slow = NOTES_READS.replace('strstr(name, "/archive/")', '!access("ending", F_OK)')
-    preload(tmp_path, monkeypatch,
-            slow.replace("fclose(notes);", """fclose(notes);
-        extern int kill(pid_t, int);
-        kill(getpid(), 10);
-        usleep(20000);"""))
+    preload(tmp_path, monkeypatch, STOPS_IN_READS)
 
     def copy_at(path: Path) -> tuple[str, str]:
         return path.parts[-4], path.name
@@ -71,6 +73,23 @@ def test_a_stop_cuts_short_the_last_reading_of_results_and_the_next_job_goes_on(
         (tmp_path / "ending").unlink()
     pieces = set(map(copy_at, tmp_path.rglob("*.piece")))
     assert len(read[0]) < len(pieces) / 2 and len(pieces - set().union(*read)) <= 4
+
+
+def test_a_stop_does_not_hide_a_frame_that_the_last_reading_has_found_lost(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    program = """
+    with sbx.exit_on_error(), open_run("out", steps=40, compress="lossless") as run:
+        run.protect_field("u", u, *where)
+        frames = sbx.Series(run, "frames", u.dtype, *where)
+        run.solve(**count(u), after_step=lambda n: (frames.append(n, u), run.save_next()),
+                  before_steps=lambda n: words and open("ending", "w").close())
+    """
+    start(program, tmp_path)
+    first = min(path.stem for path in tmp_path.glob("stores/0/**/*.list"))
+    for copy in tmp_path.rglob(f"{first}-rank0.piece"):
+        copy.write_bytes(bytes(copy.stat().st_size))
+    preload(tmp_path, monkeypatch, STOPS_IN_READS)
+    assert "cannot be read" in start(program, tmp_path, "stops", code=64).stderr
 
 
 def test_a_run_goes_on_after_its_empty_folders_are_cleared_out(tmp_path: Path) -> None:

@@ -18,7 +18,7 @@ set(sbx_long_tests
   checkpoint.test_finished_runs=90
   checkpoint.test_generated_chains=45
   checkpoint.test_marks=90
-  checkpoint.test_other_runs=60
+  checkpoint.test_other_runs=85
   checkpoint.test_results=75
   checkpoint.test_stores=50
   checkpoint.test_wiped_disks=100

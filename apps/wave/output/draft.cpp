@@ -105,9 +105,10 @@ std::string Draft::proof(const fs::path& path) const {
   return proof_of(file_, path, whole_digest_);
 }
 
+double Pace::by_age_s() const { return std::clamp(since_start_.seconds() / 64, 0.25, 5.0); }
+
 double Pace::batch_s() const {
-  const double by_age_s = std::clamp(since_start_.seconds() / 64, 0.25, 5.0);
-  return std::isfinite(least_s_) ? std::max(by_age_s, 3 * least_s_) : by_age_s;
+  return std::isfinite(least_s_) ? std::max(by_age_s(), 3 * least_s_) : by_age_s();
 }
 
 // A batch that is short since its file has ended says nothing against longer ones.

@@ -72,10 +72,14 @@ class Pace {
       : since_start_(since_start), bytes_(first_bytes) {}
 
   [[nodiscard]] std::int64_t batch_bytes() const { return bytes_; }
-  [[nodiscard]] double batch_s() const;
+  /// How long ranks write before they meet, and may end their turn. A slow disk must not add to it.
+  [[nodiscard]] double round_s() const { return 2 * by_age_s(); }
   void note(std::int64_t bytes, double seconds);
 
  private:
+  [[nodiscard]] double by_age_s() const;
+  [[nodiscard]] double batch_s() const;
+
   const Stopwatch& since_start_;
   std::int64_t bytes_;
   double least_s_ = HUGE_VAL;

@@ -221,7 +221,7 @@ bool PartsWriter::write(std::int64_t step, const std::string& name, const std::s
     bool is_late = false;
     const auto write_a_round = [&] {
       if (is_first) std::ranges::for_each(claimed, [&](auto part) { own.add(part); });
-      is_late = own.write(pace_, 2 * pace_.batch_s());
+      is_late = own.write(pace_, pace_.round_s());
     };
     team_.agree(write_a_round, meanwhile_);
     const auto flag = [](bool is_so) { return is_so ? 1.0 : 0.0; };

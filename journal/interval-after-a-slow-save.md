@@ -15,6 +15,7 @@ With the default interval the job took 17 s. These are single runs on a busy mac
 
 I expected the third to matter most. But each commit leaves a mark in the archive, behind the pieces that are being written there: with the archive held up, a
 save of test steps waited 30 s for that mark. So it gained nothing that could be measured, and left the archive further behind.
+It came back for 0.8, since [the lab's archive takes longer than a start lasts](bugs/the-archive-held-up-the-labs-job.md).
 
 The cost is that a failure may lose as much work as one save takes, where the interval is shorter than that. Saves by `every_steps`, for a stop and for an inner run are not put off.
 `tests/checkpoint/test_slow_saves.py` makes each save slow, and checks the gaps between them.

@@ -26,4 +26,4 @@ So exit code 0 still means that this job has read every stored result from the a
 One look at the times of each file, and about 70 bytes of notes for each, or for each 0.1 s of reading. A quicker test writes nothing.
 In the script, where a rank dies whenever a start has read 60% of the archive, the job gives 0 after 3.8 readings (one run). It had not ended after twelve starts.
 
-The test before a 75, and the nodes' own, keep no notes. No restart follows those.
+The ranks' test before a 75 keeps notes too. The nodes' own keeps none, since no restart follows it.

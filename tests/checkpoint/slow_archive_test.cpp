@@ -96,6 +96,53 @@ TEST_F(SlowArchive, TellsAStopHowLongItWillTakeBeforeAnyCopyHasEnded) {
   EXPECT_LT(longest_s, 2 * kMachines * kPiece_s);
 }
 
+TEST_F(SlowArchive, TellsAStopOfTheKeptArraysThatItMustWriteAndRead) {
+  site.shared.write_s = kPiece_s;
+  plan.keep_rate = 1;
+  plan.padding_bytes = 1000;
+  double longest_s = 0;
+  count_starts(2, [&](const Job& job) { return longest_s = job.longest_stop_s(), false; });
+  // It must write the state and most of an array of that size, and read the array.
+  EXPECT_GT(longest_s, 2.2 * kMachines * kPiece_s);
+  EXPECT_LT(longest_s, 5 * kMachines * kPiece_s);
+}
+
+// Or the launcher would give up on a job that only writes, reads or fetches its archive.
+TEST_F(SlowArchive, WorkOnItThatGoesOnIsProgress) {
+  const auto expect_progress = [this](const std::function<bool(const Job&)>& done) {
+    int kept = 0;
+    const int starts = count_starts(40, [&](const Job& job) {
+      kept += job.has_kept_work() ? 1 : 0;
+      return done(job);
+    });
+    EXPECT_GT(starts, 4);
+    EXPECT_LE(starts, 40);
+    EXPECT_GE(2 * kept, starts);
+  };
+  plan.keep_rate = 1;
+  site.shared.write_s = kPiece_s;
+  expect_progress([this](const Job& /*job*/) {
+    plan.saves = 0;
+    return !archive().manifests.empty();
+  });
+  site.shared.write_s = 0;
+  site.shared.read_s = kPiece_s;
+  plan.doubts_archive = plan.records_end = true;
+  expect_progress([](const Job& job) { return job.finished(); });
+  for (int machine = 0; machine < kMachines; ++machine) schedule.wipe(machine);
+  expect_progress([](const Job& job) { return job.newest().has_value(); });
+}
+
+TEST_F(SlowArchive, WorkOnOneThatForgetsIsNoProgress) {
+  site.shared.write_s = kPiece_s;
+  count_starts(4, [this](const Job& job) {
+    EXPECT_FALSE(job.has_kept_work());
+    site.shared.disk.wipe();
+    schedule.judge().shared_harmed();
+    return false;
+  });
+}
+
 TEST_F(SlowArchive, ANewOneGetsNothingBeforeTheProgramHasSaved) {
   site.shared.write_s = kPiece_s;
   count_starts(1, [](const Job& /*job*/) { return true; });

@@ -50,7 +50,7 @@ SLOW_ARCHIVE = r"""
     ssize_t pread(int file, void *bytes, size_t count, off_t offset) {
       char link[32], name[4096] = {0};
       sprintf(link, "/proc/self/fd/%d", file);
-      if (readlink(link, name, sizeof name - 1) > 0 && strstr(name, "/archives/") &&
+      if (readlink(link, name, sizeof name - 1) > 0 && strstr(name, "/archives/shot/") &&
           strstr(name, ".piece")) {
         close(creat("read", 0600));
         usleep(101000);
@@ -89,6 +89,21 @@ def test_a_restart_goes_on_with_the_last_test(tmp_path: Path,
     piece.write_bytes(bytes(len(whole)))
     assert reads("a", 3) and max(tmp_path.glob("archives/shot/**/*.piece")).read_bytes() == whole
     assert reads("b", 1)
+
+
+def test_a_restart_goes_on_with_the_test_of_a_stop(tmp_path: Path,
+                                                   monkeypatch: pytest.MonkeyPatch) -> None:
+    preload(tmp_path, monkeypatch, SLOW_ARCHIVE)
+    stops = SHOTS.replace("def block(n):", """def block(n):
+        import signal
+        if (shot, n) == ("stops", 1):
+            signal.raise_signal(signal.SIGUSR1)""")
+    with declared(SBX_JOB="a", SBX_JOB_START="1"):
+        start(stops, tmp_path, "shot", "stops", code=75)
+    (tmp_path / "read").unlink()
+    with declared(SBX_JOB="a", SBX_JOB_START="2"):
+        start(SHOTS, tmp_path, "shot")
+    assert not (tmp_path / "read").exists()
 
 
 def test_an_archive_that_is_back_by_the_jobs_end_fails_nothing(tmp_path: Path) -> None:

@@ -33,6 +33,7 @@ def problem(tmp_path_factory: pytest.TempPathFactory) -> Problem:
     "series/kill_all/mpirun/always",
     "both_holders_away/held/soon",
     "in_the_verdict/failed/kill_one",
+    "verdict_beside_a_slow_archive",
     "before_the_run/restart/before_run/kill_one",
     "survey/chained/kill_ranks",
     "survey_stop/finished/mpirun",

@@ -37,6 +37,7 @@ void Host::submit(Place place, std::function<void(FileSystem&)> job) {
 void Host::say(const std::string& text) { std::fprintf(stderr, "sbx: %s\n", text.c_str()); }
 void Host::working() { pulse::disk_working(); }
 void Host::missing_machines() { pulse::missing_machines(); }
+void Host::kept_work() { pulse::kept_work(); }
 void Host::unfit(const std::string& why) { pulse::unfit(why); }
 
 }  // namespace sbx::checkpoint

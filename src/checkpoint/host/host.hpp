@@ -29,6 +29,7 @@ class Host final : public World {
   void say(const std::string& text) override;
   void working() override;
   void missing_machines() override;
+  void kept_work() override;
   void unfit(const std::string& why) override;
 
  private:

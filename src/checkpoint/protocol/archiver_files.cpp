@@ -142,10 +142,26 @@ Task<bool> Archiver::reread(std::span<const PieceSet> sets, std::vector<Doubted>
     if (cluster_->world().now_s() < contents.noted_s + kNoteEvery_s) continue;
     // If the archive does not take the note, the next start only reads more.
     auto put = cluster_->put_outside(Place::archive, reread_name(note->checkpoint), seal(*note));
-    co_await put;
+    if (const auto failure = co_await put; !failure) cluster_->world().kept_work();
     contents.noted_s = cluster_->world().now_s();
   }
   co_return met_damage;
+}
+
+// A resumed drain reads nothing, and where failures are common there may be no other kind.
+void Archiver::note_backlog(const Manifest& manifest, const Inventory& found) {
+  std::map<SetId, int> held;
+  for (const PieceId& piece : found.pieces) ++held[piece.set];
+  backlog_bytes_ = 0;
+  for (const PieceSet& set : std::span(manifest.sets).subspan(1)) {
+    const std::int64_t pieces = std::ssize(set.pieces);
+    const std::int64_t moved = pieces - held[set.id] + (is_resumed_ ? pieces : 0);
+    if (pieces > 0) backlog_bytes_ += stored_bytes(set) / pieces * moved;
+  }
+  for (const Manifest::Part& part : manifest.parts()) {
+    const int times = (held.contains(part.set) ? 0 : 1) + (is_resumed_ ? 1 : 0);
+    backlog_bytes_ += times * replicas_->bytes_of(part.set);
+  }
 }
 
 // A few writers may be held by their own links, and not by the archive. A long wave is not.
@@ -153,6 +169,8 @@ void Archiver::note_pace(const std::vector<std::pair<int, Order>>& wave, double 
   constexpr double kShortest_s = 1;
   constexpr double kLong_s = 60;
   constexpr double kLeastShare = 1.0 / 16;
+  // A wave of a tiny state has measured only the archive's latency.
+  constexpr double kMostStates = 64;
   if (!draining_ || took_s < kShortest_s) return;
   const PieceSet& state = draining_->state();
   std::int64_t bytes = 0;
@@ -160,8 +178,10 @@ void Archiver::note_pace(const std::vector<std::pair<int, Order>>& wave, double 
   const double share = static_cast<double>(bytes) / static_cast<double>(stored_bytes(state));
   const bool is_of_state =
       std::ranges::any_of(wave, [&](const auto& each) { return each.second.id.set == state.id; });
-  if (is_of_state && (share >= kLeastShare || took_s >= kLong_s || wave.size() >= kMostWriters))
-    expected_drain_s_ = took_s / share;
+  const double states =
+      1 + static_cast<double>(backlog_bytes_) / static_cast<double>(stored_bytes(state));
+  if (share >= kLeastShare || (is_of_state && (took_s >= kLong_s || wave.size() >= kMostWriters)))
+    expected_drain_s_ = took_s / share * std::min(states, kMostStates);
 }
 
 int Archiver::with_archive(int rank) const {
@@ -244,6 +264,8 @@ Task<> Archiver::copy_in_waves(std::vector<std::pair<int, Order>> orders, Conten
       co_await copy_wave(wave);
       note_pace(wave, cluster_->world().now_s() - began_s);
       for (const auto& done : wave) contents.names.insert(done.second.id);
+      // A job whose archive forgets all between two starts must run out of tries.
+      if (contents.had_pieces) cluster_->world().kept_work();
       writers_ = std::min(2 * writers_, kMostWriters);
     }
   }

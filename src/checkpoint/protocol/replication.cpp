@@ -99,6 +99,8 @@ Task<std::set<int>> Cluster::top_up(std::vector<Need> needs, Place place, const 
 Task<> Cluster::fetch_from_archive(std::vector<Need>& needs, const std::set<int>& failed) {
   std::vector<std::pair<int, Order>> wave;
   std::vector<Need*> owners;
+  const bool goes_on =
+      std::ranges::any_of(needs, [](const Need& need) { return !need.holders().empty(); });
   for (auto need = needs.begin(); settings_.has_archive && need != needs.end();) {
     for (; need != needs.end() && wave.size() < fetches_at_once_; ++need) {
       if (!need->holders().empty() || !need->donors.empty()) continue;
@@ -114,6 +116,7 @@ Task<> Cluster::fetch_from_archive(std::vector<Need>& needs, const std::set<int>
       if (!failures[i]) owners[i]->holders().push_back(placement_.machine_of(wave[i].first));
     }
     if (std::ranges::all_of(failures, [](const auto& each) { return each.has_value(); })) co_return;
+    if (goes_on) world().kept_work();
     fetches_at_once_ = std::max(fetches_at_once_, 2 * wave.size());
     wave.clear();
     owners.clear();

@@ -50,6 +50,8 @@ class World {
   /// These two tell the launcher that a disk did some work, and that holders are awaited.
   virtual void working() = 0;
   virtual void missing_machines() = 0;
+  /// Tells it that long work has gone on from an earlier start's, and that a restart will too.
+  virtual void kept_work() = 0;
   /// Tells it that the coming halt is this machine's fault.
   virtual void unfit(const std::string& why) = 0;
 };

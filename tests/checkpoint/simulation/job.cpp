@@ -55,6 +55,7 @@ class Job::Rank final : public World {
   }
   void working() override {}
   void missing_machines() override {}
+  void kept_work() override { job_.has_kept_work_ = true; }
   void unfit(const std::string& why) override {
     job_.note(fmt::format("machine {} {}", machine, why));
   }

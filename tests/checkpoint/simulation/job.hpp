@@ -78,6 +78,7 @@ class Job {
   bool finished() const { return finished_; }
   /// Whether it has reported that the archive has its newest checkpoint.
   bool archived() const { return archived_; }
+  bool has_kept_work() const { return has_kept_work_; }
   const std::string& failure() const { return failure_; }
   /// What it found in the roster.
   const FailedStarts& failed_before() const { return failed_before_; }
@@ -130,6 +131,7 @@ class Job {
   bool paused_ = false;
   bool finished_ = false;
   bool archived_ = false;
+  bool has_kept_work_ = false;
   std::string failure_;
   FailedStarts failed_before_;
   Task<> client_;

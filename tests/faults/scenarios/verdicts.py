@@ -45,6 +45,23 @@ def in_the_verdict(trial: Trial, tier: str, fault: str) -> None:
     trial.expect(restored and min(restored) >= STEPS, f"the restarts were from {restored}")
 
 
+@scenario()
+def verdict_beside_a_slow_archive(trial: Trial) -> None:
+    """Its saves must not wait for a copy, which may take longer than any start lasts."""
+    trial.compress = "always"
+    trial.note("machine 1 gets no piece into the archive")
+    trial.probe.drop("trap")
+    trial.probe.set("disk", "write archive/*.piece*", "machine1")
+    trial.launch(Mpirun, archive=str(trial.site.archive),
+                 environment={"SBX_DISK_PATIENCE_S": "900"})
+    trial.wait_until(lambda: trial.events("judged"), "a verdict")
+    trial.expect(not trial.events("checkpoint_archived"), "the verdict has waited for the archive")
+    trial.expect(sum(save.step == STEPS for save in trial.saved()) > 2, "the verdict has no saves")
+    trial.probe.drop("disk")
+    trial.finish()
+    trial.expect(trial.events("checkpoint_archived"), "nothing was archived")
+
+
 @scenario(tier=["coda", "twin", "failed"])
 def verdict_outlasts_kills(trial: Trial, tier: str) -> None:
     """Each start lives for too few saves to give it alone, so it must go on where it was."""

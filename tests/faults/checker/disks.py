@@ -62,7 +62,8 @@ class Disks:
         self.synced: set[str] = set()
         self.renamed: dict[str, set[str]] = defaultdict(set)  # by store, until its folder's sync
         self.holders: dict[str, set[str]] = defaultdict(set)  # by file name
-        self.once_durable: set[str] = set()  # files that have been on two machines at a time
+        self.cleared: dict[str, set[str]] = defaultdict(set)  # copies that successors deleted
+        self.once_durable: set[str] = set()  # files that have had two copies, counting those
         self.saved_in_time: set[SetId] = set()  # before any later start began
         self.folders: dict[str, str] = defaultdict(str)  # by store, that of its latest owner
         self.fenced: set[tuple[str, str]] = set()  # renames that a replaced start has tried
@@ -147,7 +148,7 @@ class Disks:
             case "sync_folder":
                 for renamed in self.renamed.pop(store, ()):
                     self.holders[renamed].add(store)
-                    if len(self.holders[renamed] - {ARCHIVE}) >= 2:
+                    if len((self.holders[renamed] | self.cleared[renamed]) - {ARCHIVE}) >= 2:
                         self.once_durable.add(renamed)
                     if renamed.endswith(".manifest"):
                         self._manifest_is_durable(SetId.of(renamed), store)
@@ -159,6 +160,8 @@ class Disks:
                 else:
                     self._require(SetId.of(name) not in needed,
                                   f"{entry.path} is deleted too early")
+                if store in self.holders[name] and self.folders[store] > name.split("-n")[0]:
+                    self.cleared[name].add(store)
                 self.renamed[store].discard(name)
                 self.holders[name].discard(store)
                 self.rotted[name].discard(store)
@@ -180,9 +183,9 @@ class Disks:
                 and store in self.holders[name] | self._renamed_in(name))
 
     def _is_too_late(self, rename: Entry, store: str, name: str) -> bool:
-        """A start that slept after its pieces were durable cannot know that its successor has
-        deleted them. It may still put the manifest in a store that was left out, short of a
-        majority. A report of that save is judged as any other."""
+        """A start that slept cannot know that its successor has deleted copies that were durable.
+        It may still finish its own copies, and put the manifest, in a store that was left out,
+        short of a majority. A report of that save is judged as any other."""
         checkpoint = SetId.of(name)
         start = self.starts[checkpoint.incarnation]
         own_folder = f"/checkpoints/i{checkpoint.incarnation:06}-" in rename.path

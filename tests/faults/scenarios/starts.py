@@ -10,7 +10,7 @@ from tests.faults.harness.jobs import Job, Mpirun, Nodes, Supervise
 from tests.faults.harness.trial import Trial
 from tests.faults.scenarios.checks import FAULTS, strike
 from tests.faults.scenarios.disks import contents
-from tests.faults.scenarios.registry import BAD_INPUT, scenario
+from tests.faults.scenarios.registry import BAD_INPUT, HALTED, scenario
 
 IMPATIENT = ["--stall-timeout=10"]
 
@@ -73,21 +73,47 @@ def with_nothing_to_compare(trial: Trial) -> OwnLoop:
     return client
 
 
-def rebuild(client: OwnLoop) -> None:
-    """With no test steps and no fingerprint, sbx knows the step only by the program's bytes."""
+def install(client: OwnLoop, program: bytes) -> None:
     draft = Path(shutil.copy(client.program[0], f"{client.program[0]}.new"))
-    with open(draft, "ab") as program:
-        program.write(b"edited")
+    draft.write_bytes(program)
     draft.replace(client.program[0])
 
 
-@scenario(fault=["kill_one", "kill_ranks", "pause", "cut"])
+def rebuild(client: OwnLoop) -> bytes:
+    """With no test steps and no fingerprint, sbx knows the step only by the program's bytes.
+    Returns the old ones."""
+    old = Path(client.program[0]).read_bytes()
+    install(client, old + b"edited")
+    return old
+
+
+RESTARTS = ["kill_one", "kill_ranks", "pause", "cut"]
+
+
+@scenario(fault=RESTARTS)
 def no_fingerprint_own_restart(trial: Trial, fault: str) -> None:
+    """The program is installed again meanwhile, with the same bytes."""
     client = with_nothing_to_compare(trial)
     trial.launch(Nodes, 5)
     trial.running()
-    rebuild(client)
+    install(client, Path(client.program[0]).read_bytes())
     strike(trial, fault, 0, lambda: trial.trap("started"))
+    trial.finish()
+
+
+@scenario(fault=RESTARTS)
+def no_fingerprint_rebuilt_in_its_job(trial: Trial, fault: str) -> None:
+    """The launcher's own restart is refused too. With the old program back, nothing is lost."""
+    client = with_nothing_to_compare(trial)
+    trial.launch(Nodes, 5)
+    trial.running()
+    old = rebuild(client)
+    strike(trial, fault, 0, lambda: trial.trap("started"))
+    trial.finish(BAD_INPUT, HALTED)
+    trial.expect(BAD_INPUT in trial.job.exit_codes().values() and "rebuilt" in trial.logs(),
+                 "the restart was not refused for its program")
+    install(client, old)
+    trial.start()
     trial.finish()
 
 

@@ -1,9 +1,11 @@
-// Shared storage for probe.cpp. With SBX_FAULTS_SHARED_RATE, the archive and the shared --out have
-// that many bytes a second between them, for all processes. A write waits in its sync. A read waits
-// too, unless this process has written the file and has not dropped it from the cache.
+// Shared storage for probe.cpp. With SBX_FAULTS_OUT_RATE and SBX_FAULTS_ARCHIVE_RATE, the shared
+// --out and the archive have that many bytes a second for all processes, and take time from each
+// other. A write waits in its sync. A read waits too, unless this process has written the file and
+// has not dropped it from the cache.
 #pragma once
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -23,13 +25,11 @@ class SharedDisk {
  public:
   /// The disk of this path under ROOT/disks, or null if that is a machine's own.
   static SharedDisk* of(const std::string& path) {
-    const char* rate = std::getenv("SBX_FAULTS_SHARED_RATE");
-    const char* root = std::getenv("SBX_FAULTS");
-    if (rate == nullptr || root == nullptr) return nullptr;
-    if (!path.starts_with("archive/") && !path.starts_with("outs/shared/")) return nullptr;
-    // Threads still use it while the process exits.
-    static auto* const disk = new SharedDisk(root, std::strtod(rate, nullptr));
-    return disk;
+    // Threads still use them while the process exits.
+    static auto* const out = make("SBX_FAULTS_OUT_RATE", false);
+    static auto* const archive = make("SBX_FAULTS_ARCHIVE_RATE", true);
+    if (path.starts_with("archive/")) return archive;
+    return path.starts_with("outs/shared/") ? out : nullptr;
   }
 
   void write(int descriptor, std::int64_t bytes) {
@@ -64,8 +64,16 @@ class SharedDisk {
   /// Processes take turns by slices, and so share the rate evenly.
   static constexpr std::int64_t kSliceBytes = 4096;
 
-  SharedDisk(const std::string& root, double bytes_per_s) : bytes_per_s_(bytes_per_s) {
-    const int file = open((root + "/shared_disk").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+  static SharedDisk* make(const char* rate_name, bool has_queue) {
+    const char* rate = std::getenv(rate_name);
+    const char* root = std::getenv("SBX_FAULTS");
+    if (rate == nullptr || root == nullptr) return nullptr;
+    return new SharedDisk(root, std::strtod(rate, nullptr), has_queue);
+  }
+
+  SharedDisk(const std::string& root, double bytes_per_s, bool has_queue)
+      : clock_(root + "/shared_disk"), bytes_per_s_(bytes_per_s), has_queue_(has_queue) {
+    const int file = open(clock_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
     if (ftruncate(file, sizeof(Ticks)) != 0) std::abort();
     busy_until_ = static_cast<Ticks*>(
         mmap(nullptr, sizeof(Ticks), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
@@ -78,6 +86,9 @@ class SharedDisk {
   }
 
   void transfer(std::int64_t bytes) {
+    const int turn =
+        has_queue_ && bytes > kSliceBytes ? open(clock_.c_str(), O_RDONLY | O_CLOEXEC) : -1;
+    if (turn >= 0) flock(turn, LOCK_EX);
     for (; bytes > 0; bytes -= kSliceBytes) {
       const auto slice = std::chrono::duration_cast<Clock::duration>(std::chrono::duration<double>(
           static_cast<double>(std::min(bytes, kSliceBytes)) / bytes_per_s_));
@@ -88,9 +99,14 @@ class SharedDisk {
       std::this_thread::sleep_until(Clock::time_point(Clock::duration(std::max(before, now))) +
                                     slice);
     }
+    if (turn >= 0) close(turn);
   }
 
+  std::string clock_;
   double bytes_per_s_;
+  /// Large calls then go one at a time. The lab's pieces have hundreds of syncs each, and a 16th of
+  /// them is written at once. Here one sync of each rank would end only with the whole checkpoint.
+  bool has_queue_;
   Ticks* busy_until_ = nullptr;
   std::mutex mutex_;
   std::map<ino_t, std::int64_t> unsynced_;  ///< Of each file that this process has in its cache.

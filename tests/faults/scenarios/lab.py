@@ -1,7 +1,9 @@
 """A model of the lab's job, which keeps its ratios. README.md has them as a table."""
 import json
+import os
 import time
 from pathlib import Path
+from typing import IO
 
 import numpy as np
 
@@ -15,44 +17,85 @@ GRID, MACHINES = (96, 64, 64), 4
 STATE_BYTES = 8 * GRID[0] * GRID[1] * GRID[2]
 # The lab loses a machine every 210 s. All times are in these periods.
 PERIOD_S = 12.0
+START = 35 / 210  # from a loss until the ranks run again
 STALL_TIMEOUT = 60 / 210
-SNAPSHOT_ON_STORAGE = 1000 / 210  # 2 TB at 2 GB/s
+SNAPSHOT_IN_OUT = 1000 / 210  # 2 TB at 2 GB/s
+SNAPSHOT_IN_ARCHIVE = 200 / 210  # at 10 GB/s
 SHARE_ON_A_LINK = 20 / 210  # 2 GB at 100 MB/s
 TRACES_FILE = 400 / 210  # 20 GB, fetched twice by one link
-WALL_TIME = 20  # The lab's is 400, which only adds steps.
-MOST_LOSSES = 80
+WALL_TIME = 24 * 3600 / 210
+# The first allocation is nearly over as the model begins.
+FIRST_WALL_TIME = 20
+MOST_LOSSES = 200
+ARCHIVE_RATE = STATE_BYTES / (SNAPSHOT_IN_ARCHIVE * PERIOD_S)
+STORAGE = {"SBX_FAULTS_OUT_RATE": str(STATE_BYTES / (SNAPSHOT_IN_OUT * PERIOD_S)),
+           "SBX_FAULTS_ARCHIVE_RATE": str(ARCHIVE_RATE)}
+# sbx syncs a MiB of a piece at a time at any scale, which takes the lab no time to speak of.
+STALL_TIMEOUT_S = STALL_TIMEOUT * PERIOD_S + 2**20 / ARCHIVE_RATE
 
 
 def program(trial: Trial) -> dict[str, object]:
     """Makes the problem, and returns the keys that only the harmed job has."""
-    count = round(TRACES_FILE / SNAPSHOT_ON_STORAGE * STATE_BYTES / (4 * STEPS))
+    count = round(TRACES_FILE / SNAPSHOT_IN_OUT * STATE_BYTES / (4 * STEPS))
     receivers = [[SPACING_M * trial.rng.randrange(n) for n in GRID] for _ in range(count)]
+    # In so small a box every exact position would have a near field, which few of the lab's have.
     trial.problem = Problem.solve(
         trial.site.root / "problem", trial.rng.randrange(1000), trial.problem.laplacian, GRID,
-        receivers_m=receivers, snapshot_every_steps=STEPS // 2, checkpoint_every_steps=0)
-    return {"archive": str(trial.site.archive), "wall_time_limit_s": WALL_TIME * PERIOD_S,
-            "checkpoint_every_s": 600 / 210 * PERIOD_S, "snapshot_file_limit_gb": 1e-4}
+        receivers_m=receivers, positions="nearest", snapshot_every_steps=STEPS // 2,
+        checkpoint_every_steps=0)
+    return {"archive": str(trial.site.archive), "checkpoint_every_s": 600 / 210 * PERIOD_S,
+            "snapshot_file_limit_gb": 1e-4}
 
 
 def has_ended(job: Job) -> bool:
     return any(code is not None for code in job.exit_codes().values())
 
 
+def await_loss(trial: Trial, journal: IO[str]) -> str:
+    """Returns what the journal got meanwhile. A restart gets its share of the period, even if a
+    busy host or the few links stretch it. But the ranks must be stepping within a period."""
+    due, text = time.monotonic() + PERIOD_S, ""
+
+    def has_logged(event: str) -> bool:
+        nonlocal text
+        text += journal.read()
+        return f'"event": "{event}"' in text or has_ended(trial.job)
+
+    trial.wait_until(lambda: has_logged("store_claimed"), "the next start")
+    due = max(due, time.monotonic() + (1 - START) * PERIOD_S)
+    trial.wait_until(lambda: has_logged("checked") or time.monotonic() > due, "the checks")
+    if has_logged("checked"):
+        due = max(due, time.monotonic() + (1 - START) * PERIOD_S)
+    trial.wait_until(lambda: has_ended(trial.job) or time.monotonic() > due, "the next loss")
+    return text + journal.read()
+
+
 def lose_machines(trial: Trial, lost: list[int]) -> None:
-    """Until the job ends. The one that has lasted longest goes, and comes back with an empty disk."""
-    while True:
-        due = time.monotonic() + PERIOD_S
-        trial.wait_until(lambda: has_ended(trial.job) or time.monotonic() > due, "the next loss")
-        if has_ended(trial.job):
-            return
-        if busy := sorted({p.machine for p in trial.job.processes()
-                           if p.is_rank and p.machine is not None}):
-            trial.expect(len(lost) < MOST_LOSSES, f"no end after {MOST_LOSSES} losses")
-            lost.insert(0, victim := max(busy, key=lambda machine: [*lost, machine].index(machine)))
-            trial.kill(victim)
-            trial.wipe(victim)
-            if isinstance(trial.job, Nodes):
-                trial.start(victim)
+    """Until the job ends. The one that has lasted longest goes, and comes back with an empty disk.
+
+    A restore from the archive and the last test keep their work on one disk, of which the lab loses
+    a thousandth. This would lose a quarter, so there the machine comes back with its disk.
+    """
+    has_run, has_finished = False, False
+    with trial.probe.journal.open() as journal:
+        journal.seek(0, os.SEEK_END)
+        trial.start()
+        while True:
+            news = await_loss(trial, journal)
+            if has_ended(trial.job):
+                return
+            has_run |= '"run_started"' in news
+            has_finished |= '"run_finished"' in news
+            if busy := sorted({p.machine for p in trial.job.processes()
+                               if p.is_rank and p.machine is not None}):
+                trial.expect(len(lost) < MOST_LOSSES, f"no end after {MOST_LOSSES} losses")
+                lost.insert(0, victim := max(busy, key=lambda one: [*lost, one].index(one)))
+                trial.kill(victim)
+                journal.read()
+                if has_run and not has_finished:
+                    trial.wipe(victim)
+                if isinstance(trial.job, Nodes):
+                    trial.start(victim)
 
 
 def join_parts(out: Path) -> None:
@@ -72,21 +115,22 @@ def lab(trial: Trial, kind: type[Job]) -> None:
     trial.compress, trial.site.shared_out = "always", True
     trial.probe.drop("trap")
     keys = program(trial)
-    storage = {"SBX_FAULTS_SHARED_RATE": str(STATE_BYTES / (SNAPSHOT_ON_STORAGE * PERIOD_S))}
     lost: list[int] = []
-    while True:
+    for wall_time in FIRST_WALL_TIME, WALL_TIME:
         trial.prepare(kind, MACHINES, MACHINES, int(kind is Nodes),
-                      [f"--stall-timeout={STALL_TIMEOUT * PERIOD_S}"], storage, **keys)
+                      [f"--stall-timeout={STALL_TIMEOUT_S}"], STORAGE,
+                      wall_time_limit_s=wall_time * PERIOD_S, **keys)
         if trial.rig:
             trial.rig.set_rate(STATE_BYTES / MACHINES / (SHARE_ON_A_LINK * PERIOD_S))
-        trial.start()
+        began = time.monotonic()
         lose_machines(trial, lost)
+        trial.verdict.measure("time / limit", (time.monotonic() - began) / (wall_time * PERIOD_S))
         ended = {code for code in trial.job.exit_codes().values() if code is not None}
-        trial.expect(ended <= {0, RUN_AGAIN}, f"the job ended with {trial.job.exit_codes()}")
-        if 0 in ended:
-            break
-        trial.kill_all()
-        trial.wipe(*trial.job.machines)
+        trial.expect(ended == {0 if wall_time == WALL_TIME else RUN_AGAIN},
+                     f"the job ended with {trial.job.exit_codes()}")
+        if wall_time == FIRST_WALL_TIME:
+            trial.kill_all()
+            trial.wipe(*trial.job.machines)
     trial.finish(0)
     trial.verdict.counts["machines lost"] = len(lost)
     trial.expect(len(list(trial.site.out(0).glob("*.parts"))) == 2, "abandoned parts are left")

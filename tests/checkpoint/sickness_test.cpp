@@ -294,6 +294,17 @@ TEST(Interval, GrowsThroughAnAudit) {
   EXPECT_NEAR(interval.after_s(0, 0, {190, 4, 2, false, 105}), std::sqrt(2 * 5 * 100), 1e-9);
 }
 
+TEST(Interval, GivesAnAuditHalfTheTimeOfItsRestoreBeforeItsFirstSave) {
+  const auto first_s = [](std::int64_t fruitless, bool is_stepping) {
+    Interval interval(600, 8, fruitless, std::vector<std::int64_t>(8, 800));
+    interval.note_restore(80);
+    return interval.after_s(0, 0, {800, 4, 2, is_stepping});
+  };
+  EXPECT_EQ(first_s(0, false), 40);
+  EXPECT_EQ(first_s(2, false), 10);
+  EXPECT_LE(first_s(0, true), 1);
+}
+
 TEST(Interval, IsASecondAtMostAfterAStartThatSavedNothing) {
   for (std::size_t failures = 1; failures <= 8; ++failures) {
     const Interval interval(600, static_cast<std::int64_t>(failures), 1,

@@ -39,9 +39,14 @@ Interval::Interval(double every_s, std::int64_t failures, std::int64_t fruitless
                    ? std::ldexp(kFirst_s / static_cast<double>(failures),
                                 -static_cast<int>(std::min(fruitless, kMostHalvings)))
                    : kNever),
-      was_fruitless_(fruitless > 0),
+      halvings_(static_cast<int>(std::min(fruitless, kMostHalvings))),
       has_failed_(failures > 0 || !failure_steps.empty()),
       failure_steps_(std::move(failure_steps)) {}
+
+// A spare takes two pieces for each that a save sends.
+void Interval::note_restore(double restore_s) {
+  first_tests_s_ = std::ldexp(restore_s / 2, -halvings_);
+}
 
 double Interval::after_s(double age_s, double longest_save_s, const StepRate& rate) const {
   const bool has_steps = rate.timed_steps > 0 || rate.is_stepping;
@@ -51,11 +56,12 @@ double Interval::after_s(double age_s, double longest_save_s, const StepRate& ra
     // Every start repeats such checks, so a save would spare none of their time.
     const double repeated_s = age_s < 0 && are_checks_saved_ ? checks_s_ : 0;
     const double by_rate_s = rate.timed_steps > 0 ? repeated_s + by_youngs_rule_s(rate) : kNever;
-    wanted_s = std::min(by_rate_s, was_fruitless_ ? wanted_s : kNever);
+    wanted_s = std::min(by_rate_s, halvings_ > 0 ? wanted_s : kNever);
   } else if ((checks_s_ >= kDearChecks_s || (machines_ >= kManyMachines && has_steps)) &&
              longest_s_ < kNever) {
     wanted_s = std::min(wanted_s, after_dear_checks_s(age_s, rate));
   }
+  if (!rate.is_stepping && pause_s_ == 0) wanted_s = std::max(wanted_s, first_tests_s_);
   return std::min(longest_s_, std::max(wanted_s, 2 * longest_save_s));
 }
 

@@ -34,6 +34,9 @@ class Interval {
     checks_s_ = checks_s;
     are_checks_saved_ = are_saved;
   }
+  /// A checkpoint with test states may be many times as large as one without. Until a start has
+  /// made one, the time of its restore is all that tells what that costs.
+  void note_restore(double restore_s);
   void note_machines(std::int64_t machines) { machines_ = machines; }
   /// A save and its checks have held the steps up for so long.
   void note_pause(double pause_s) { pause_s_ = pause_s; }
@@ -48,11 +51,12 @@ class Interval {
 
   double longest_s_;
   double first_s_;
-  bool was_fruitless_;
+  int halvings_;
   bool has_failed_;
   std::vector<std::int64_t> failure_steps_;
   std::int64_t machines_ = 0;
   double pause_s_ = 0;
+  double first_tests_s_ = 0;  ///< The least time of test steps before the first save.
   double checks_s_ = 0;
   bool are_checks_saved_ = false;
 };

@@ -86,6 +86,31 @@ struct TiledInput {
   }
 };
 
+/// The fields of a column's structs that are in a unit far from 1. See verify/far_fields.hpp.
+struct FarFields {
+  struct Field {
+    std::int64_t lane = 0;
+    ValueRange range{};  ///< But for zeros.
+    double sum = 0;      ///< With the random weights of each rank's places.
+    double norm = 0;
+    static auto fields(auto& s) { return std::tie(s.lane, s.range, s.sum, s.norm); }
+  };
+
+  std::uint8_t numbers = 0;  ///< The real type that the bytes were read as.
+  std::int64_t lanes = 0;    ///< The values in a struct.
+  std::vector<Field> list{};
+  static auto fields(auto& s) { return std::tie(s.numbers, s.lanes, s.list); }
+};
+
+/// A column that may be a list of structs, as it was when its fields were sought.
+struct StructuredInput {
+  std::string name{};
+  InputColumn column{};  ///< Its forms have no sums.
+  std::uint64_t boxes = 0;
+  std::vector<FarFields> readings{};  ///< Those that found any.
+  static auto fields(auto& s) { return std::tie(s.name, s.column, s.boxes, s.readings); }
+};
+
 struct InputSummaries {
   bool is_declared = false;  ///< By `input` or `no_inputs`.
   std::uint64_t boxes = 0;   ///< A digest.

@@ -11,6 +11,7 @@
 #include "base/checksum.hpp"
 #include "base/serial.hpp"
 #include "comm/memo.hpp"
+#include "verify/far_fields.hpp"
 #include "verify/float_lanes.hpp"
 #include "verify/input_forms.hpp"
 #include "verify/input_tiles.hpp"
@@ -388,6 +389,28 @@ std::vector<std::size_t> forms_to_tile(const InputColumn& column) {
   return {0};
 }
 
+/// The real types of which a column may hold structs. A short list with a type has a sum for each
+/// value, and a field has one value a node.
+std::vector<Numbers> types_of_fields(const InputColumn& column, const Part* array) {
+  std::vector<Numbers> types;
+  if (column.is_found()) return types;
+  const InputForm* by_node = form_of(&column, InputForm::kByNode);
+  const InputForm* copies = form_of(&column, InputForm::kCopies);
+  const std::int64_t bytes = (copies != nullptr ? *copies : column.forms.front()).bytes;
+  for_each_real_type(Numbers{column.numbers}, [&]<class T>(T /*type*/, double /*share*/) {
+    constexpr std::int64_t kSize = sizeof(T);
+    constexpr std::int64_t kShortList = 4 * InputForm::kSums * kSize;
+    const bool has_structs =
+        is_untyped(column)
+            ? bytes % kSize == 0 && bytes > kSize &&
+                  (by_node == nullptr || by_node->bytes > kSize * volume(array->grid)) &&
+                  (kSize == sizeof(float) || !column.forms.front().may_be_floats)
+            : by_node == nullptr && bytes > kShortList;
+    if (has_structs) types.push_back(kSize == sizeof(float) ? Numbers::float32 : Numbers::float64);
+  });
+  return types;
+}
+
 /// Also those that a store does not keep.
 void for_each_field(InputSummaries& summaries, const auto& each) {
   each(summaries);
@@ -535,6 +558,55 @@ void PresentInputs::keep_tiles(checkpoint::Checkpointer& checkpointer,
     }
   }
   stored = std::move(all);
+}
+
+// On other boxes, only the fields of structs that belong to the nodes are known to keep their ends.
+InputChange PresentInputs::change_in_fields(const std::vector<StructuredInput>& stored) const {
+  InputChange worst;
+  for (const StructuredInput& then : stored) {
+    const auto input = std::ranges::find(summaries_.inputs, then.name, &InputSummary::name);
+    const InputColumn* column =
+        input != summaries_.inputs.end() ? column_like(then.column, *input) : nullptr;
+    if (column == nullptr) continue;
+    const bool in_same_places =
+        then.boxes == summaries_.boxes && then.column.sizes == column->sizes;
+    bool is_comparable = in_same_places;
+    bool is_same = false;
+    for (const InputForm& form : then.column.forms) {
+      is_same |= has_form(*column, form);
+      for (const InputForm& now : column->forms)
+        is_comparable |=
+            std::min(form.order, now.order) >= InputForm::kByNode && form.bytes == now.bytes;
+    }
+    if (is_same || !is_comparable) continue;
+    const Kind kind = is_untyped(*column) || !in_same_places ? kAsFloats : kCertain;
+    for (const FarFields& fields : then.readings) {
+      Columns columns(readers_.at(then.name)());
+      const InputPart values{columns.values_of(*comm_, *column).bytes, Numbers{fields.numbers}};
+      if (kind > worst.kind && has_edited_field(*comm_, values, fields, in_same_places))
+        worst = {kind, text_of(kCertain, then.name) + " in a field of its structs"};
+    }
+  }
+  return worst;
+}
+
+void PresentInputs::seek_fields(std::vector<StructuredInput>& stored) const {
+  for (const InputSummary& input : summaries_.inputs) {
+    for (const InputColumn& column : input.columns) {
+      if (column.is_found() || std::ranges::any_of(stored, [&](const StructuredInput& one) {
+            return one.name == input.name && column_like(one.column, input) == &column;
+          }))
+        continue;
+      StructuredInput& found = stored.emplace_back(input.name, column, summaries_.boxes);
+      for (const Numbers type : types_of_fields(column, largest_array(*state_))) {
+        Columns columns(readers_.at(input.name)());
+        auto fields = find_far_fields(*comm_, {columns.values_of(*comm_, column).bytes, type});
+        if (!fields.list.empty()) found.readings.push_back(std::move(fields));
+      }
+      for (InputForm& form : found.column.forms) form = {form.order, form.bytes, form.digest};
+      if (found.readings.empty()) found.column.forms.clear();
+    }
+  }
 }
 
 }  // namespace sbx::run

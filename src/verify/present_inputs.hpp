@@ -50,6 +50,9 @@ class PresentInputs {
                                             const std::vector<TiledInput>& stored) const;
   /// Keeps those that the store lacks or has with other bits, and lists them all.
   void keep_tiles(checkpoint::Checkpointer& checkpointer, std::vector<TiledInput>& stored) const;
+  /// The same as those two for the fields of structs. Only a column that is new is searched.
+  [[nodiscard]] InputChange change_in_fields(const std::vector<StructuredInput>& stored) const;
+  void seek_fields(std::vector<StructuredInput>& stored) const;
 
  private:
   /// None if no form of the column is in their order.

@@ -226,6 +226,43 @@ def test_so_do_the_floats_of_a_struct_that_has_doubles(tmp_path: Path) -> None:
         assert not start(solve, folder, 2, cells, **named), ("rounded", folder)""", tmp_path)
 
 
+def test_so_does_a_field_in_a_unit_far_from_1(tmp_path: Path) -> None:
+    check(GRID.replace("SHAPE", "4, 5, 5") + """
+    def solve(run, rows, where, last, cells, is_typed=False):
+        w = np.zeros(where[1][1])
+        run.protect_field("w", w, *where)
+        own = cells.reshape(4, -1)[rows] if cells.size == 100 else cells
+        run.input("model", own.view(own.dtype[0] if is_typed else f"V{own.itemsize}"))
+        run.no_test_steps()
+        run.solve(lambda n: None, last_step=last)
+    named = dict(checkpoint_fingerprint="shot")
+    for number, (layout, sizes, count, spread, is_typed) in enumerate((
+            ("f4,f4", (1e-14, 0.2), 100, 2, False), ("f4,f4", (1e-14, 0.2), 100, 1, False),
+            ("f4,f4", (3e14, 0.2), 100, 2, False), ("f4,f4,f4", (-1e-9, 5, 0.2), 100, 2, False),
+            ("f4,f4,f8", (1e-14, 0.2, 2e3), 1, 1, False), ("f8,f8", (1e-14, 0.2), 100, 2, False),
+            ("f4,f4", (1e-14, 0.2), 100, 2, True), ("f8,f8", (1e-17, 0.2), 100, 2, True))):
+        cells, folder = np.zeros(count, layout), f"{number}"
+        for name, size in zip(cells.dtype.names, sizes):
+            cells[name] = size * np.linspace(1, spread, count) / 1.0371
+        assert not start(solve, folder, 1, cells, is_typed, **named)
+        for places, factor, ranks in ((np.s_[:], 10, 2), (np.s_[:], 1.1, 2), (count // 3, 1.5, 2),
+                                      (np.s_[:], 10, 1 + (count == 1))):
+            edited = cells.copy()
+            edited["f0"][places] *= factor
+            said = start(solve, folder, 2, edited, is_typed, ranks=ranks, **named)
+            assert "has other values" in said, (number, places, factor, ranks)
+        cells["f0"] = rounded(cells["f0"])
+        assert not start(solve, folder, 2, cells, is_typed, **named), ("rounded", number)
+    # The low half of a double that is the same in all cells looks like such a field.
+    for number, size in enumerate(np.float32([0.3, 1.7, 2e3, 5e-4, 77, 0.011])):
+        cells = np.zeros(100, "f8,f8")
+        cells["f0"], cells["f1"] = float(size) / 7.7, np.linspace(1, 2, 100) / 7.7
+        assert not start(solve, f"d{number}", 1, cells, **named)
+        cells["f0"] = float(np.nextafter(size, np.inf, dtype="f4")) / 7.7
+        said = start(solve, f"d{number}", 2, cells, **named)
+        assert "in a field of its structs" not in said, size""", tmp_path)
+
+
 def test_so_does_one_beside_fill_values_and_on_other_boxes(tmp_path: Path) -> None:
     check(GRID.replace("SHAPE", "96, 64, 64") + """
     def solve(run, rows, where, last, model):

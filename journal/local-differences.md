@@ -11,7 +11,7 @@
 | A valve that moves in a later step of a `step(n)` | Up to 64 kinds of step have tiles. A tile may differ by 2e-6 of its norm, and by its twin's round-off | `unlike_steps.cpp` |
 | A few weights of an image | Each sampled step has tiles, held to 5e-4 of the loudest | `deposits.cpp` |
 | A valve that moves in the source's tile | Each scattered mark has signs of its own, and gets the harmless share only as far as its plain mark has moved | `marks.cpp` |
-| A slow rotor that is not protected | A step is repeated with 8 or 32 other calls between, and compared value by value | `StepAnalysis::require_no_memory` |
+| A slow rotor that is not protected | A step is repeated with 32 other calls between, and compared value by value | `StepAnalysis::require_no_memory` |
 
 **Bends.** The probes' sizes are powers of two, so a linear step leaves no round-off where no source acts. A local step's sum then shows a bend of one node in any grid, and only up to eight such steps are taken for real. A bend that the run's own sum has found now counts at a resume too.
 
@@ -25,11 +25,11 @@
 
 **Cost.** These are counts, and nothing was timed.
 
-- An `advance` takes no more test steps unless its bits do not repeat, which costs 10 or 34. Its first start has two more sums over the ranks, and three with an array that has no energy.
-- A linear `step(n)` takes 18 more local steps, and a real one for each kind of step, up to 64. A store gains 8 bytes for each tile and kind: 3% of a float32 state at most.
+- An `advance` takes no more test steps unless its bits do not repeat, which costs 34. Its first start has two more sums over the ranks, and three with an array that has no energy.
+- A linear `step(n)` takes 18 to 24 more local steps, and a real one for each kind of step, up to 64. A store gains 8 bytes for each tile and kind: 3% of a float32 state at most.
 - A solver with an array that has no energy stores 8 bytes for each tile of it and sampled step, of which there are under 40.
 - A resume whose sums have other digits takes those steps again, and reads their tiles.
 
-**What is left.** Among over 64 kinds of step, a local change of only those without tiles is still held to the whole norm. A rotor that acts only between the six sampled steps is not seen.
+**What is left.** Among over 64 kinds of step, a local change of only those without tiles is still held to the whole norm. A rotor that acts only between the six sampled steps is [not always seen](bugs/a-slow-rotor-was-not-refused.md).
 
 **Tests.** `tests/run/test_small_parts.py`.

@@ -143,9 +143,15 @@ class StepAnalysis {
       if (amplitude) local_.load_probe(size);
       return local_.take(size, [&] { trial_->step(n); }).digest;
     };
+    std::vector<std::int64_t> steps;
+    for (std::int64_t sample = 1; sample <= kSamples; ++sample)
+      steps.push_back((last_step_ - 1) * sample / kSamples);
+    // Between the samples, such state bends a step, or keeps one from repeating in the sweep.
+    for (const auto& odd : {signature_.bent_step, unrepeated_step_}) {
+      if (odd) steps.push_back(*odd);
+    }
     std::int64_t suspect = -1;
-    for (std::int64_t sample = 1; sample <= kSamples; ++sample) {
-      const std::int64_t n = (last_step_ - 1) * sample / kSamples;
+    for (const std::int64_t n : steps) {
       const std::uint64_t first = digest_of(n, 1);
       digest_of(n, 0x1p-20);
       if (digest_of(n, 1) != first) suspect = n;
@@ -295,6 +301,7 @@ class StepAnalysis {
     });
     if (!can_follow()) return;
     kinds_ = sweep.by_step(sweep.kinds());
+    unrepeated_step_ = sweep.unrepeated_step();
     std::optional stand_ins = sweep.kinds();
     if (affine_) {
       const auto nodes = static_cast<double>(volume(trial_->state()[0].grid));
@@ -500,6 +507,7 @@ class StepAnalysis {
   bool linear_ = false;
   bool has_swept_ = false;
   std::vector<std::int64_t> kinds_;  ///< Of each step, in the sweep.
+  std::optional<std::int64_t> unrepeated_step_;
   LocalSteps local_;
   Cargoes cargoes_{local_};
   Signature signature_;

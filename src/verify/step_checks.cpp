@@ -171,7 +171,8 @@ void StepChecks::require_no_memory(std::int64_t n, std::optional<double> amplitu
     trial_->step(n);
   };
   require_same_values(take, [&] {
-    for (int call = 0; call < kCallsBetween / (amplitude ? 4 : 1); ++call) gently();
+    for (int call = 0; call < kCallsBetween; ++call)
+      call < 3 * kCallsBetween / 4 ? take() : gently();
   });
 }
 

@@ -127,8 +127,10 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
   }
 
   std::optional<Swept> last;
+  std::vector<std::optional<std::uint64_t>> own_digests(count);
   const auto swept = steps.take_each(count, [&](std::size_t n) {
     const exchange::Echo echo = take(static_cast<std::int64_t>(n));
+    own_digests[n] = echo.digest;
     const bool is_like_last = last && last->digest == echo.digest;
     last = {echo.digest, echo.order,
             is_like_last ? last->projection : steps.projection_of_digested(), sent, echo.exchanges};
@@ -149,12 +151,17 @@ Sweep::Sweep(LocalSteps& steps, const LocalSteps::Step& load, double amplitude,
   }
 
   // A clock has now run past whatever it set off.
+  std::int64_t unrepeated = -1;
   for (std::size_t kind = 0; kind < kinds_.size(); ++kind) {
     if (std::popcount(kind) > 1 && kind % kKindsBetweenReplays != 0) continue;
-    take(kinds_[kind]);
+    const std::uint64_t digest = take(kinds_[kind]).digest;
+    if (own_digests[kinds_[kind]].value_or(digest) != digest)
+      unrepeated = std::max(unrepeated, kinds_[kind]);
     if (!agree(total(steps.projection_of_digested()), projections_[kinds_[kind]]))
       refuse_hidden_state();
   }
+  unrepeated = comm.all_reduce(unrepeated, MPI_MAX);
+  if (unrepeated >= 0) unrepeated_step_ = unrepeated;
   // Steps of one kind may treat an output otherwise, as a running mean's do.
   if (steps.has_outputs() && !agree(first_step(), before)) refuse_hidden_state();
 }

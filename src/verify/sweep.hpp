@@ -29,6 +29,9 @@ class Sweep {
   /// A step for each of the first few orders in which the steps use the plans.
   [[nodiscard]] const std::vector<std::int64_t>& orders() const { return orders_; }
 
+  /// One whose replay had other last digits, as round-off or a memory of a few nodes would give.
+  [[nodiscard]] std::optional<std::int64_t> unrepeated_step() const { return unrepeated_step_; }
+
   /// Sorts the kinds again, with their sources drowned. `judge` is given one step of each new sort.
   /// It returns the step that is to stand for it, or nothing to give up. Returns that for each
   /// kind.
@@ -51,6 +54,7 @@ class Sweep {
   std::vector<std::size_t> kind_of_;
   std::vector<Projection> projections_;
   std::vector<std::int64_t> orders_;
+  std::optional<std::int64_t> unrepeated_step_;
 };
 
 }  // namespace sbx::run

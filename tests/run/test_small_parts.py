@@ -114,6 +114,18 @@ def test_a_slow_rotor_that_is_not_protected_is_refused(opens: int, tmp_path: Pat
     assert "gave two results" in start(solve, "out", 60, act, "step", 1)""", tmp_path, opens)
 
 
+@pytest.mark.parametrize("drive", ["np.tanh(w[9, 9]**2)", "w[9, 9]"])
+def test_so_is_one_that_acts_only_in_a_few_steps(drive: str, tmp_path: Path) -> None:
+    check(STRINGS + """
+    rotor = np.zeros(1, "f4")
+    def act(n, w, image, gate):
+        if 42 <= n < 47:
+            rotor[0] += np.float32(1e-2) * (DRIVE - rotor[0] / 10)
+            w[9, 9] -= np.float32(0.02) * rotor[0] * (w[9, 9] if "tanh" in "DRIVE" else 1)
+    assert "gave two results" in start(solve, "out", 60, act, "step", 1)""".replace("DRIVE", drive),
+          tmp_path)
+
+
 def test_an_energy_in_float_may_underflow_in_an_onset(tmp_path: Path) -> None:
     check("""
     u, inputs = np.zeros((8, 8, 8), "f4"), [0.0]

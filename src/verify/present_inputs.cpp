@@ -400,12 +400,13 @@ std::vector<Numbers> types_of_fields(const InputColumn& column, const Part* arra
   for_each_real_type(Numbers{column.numbers}, [&]<class T>(T /*type*/, double /*share*/) {
     constexpr std::int64_t kSize = sizeof(T);
     constexpr std::int64_t kShortList = 4 * InputForm::kSums * kSize;
+    if (array != nullptr &&
+        (by_node != nullptr ? by_node->bytes : bytes) == kSize * volume(array->grid))
+      return;
     const bool has_structs =
-        is_untyped(column)
-            ? bytes % kSize == 0 && bytes > kSize &&
-                  (by_node == nullptr || by_node->bytes > kSize * volume(array->grid)) &&
-                  (kSize == sizeof(float) || !column.forms.front().may_be_floats)
-            : by_node == nullptr && bytes > kShortList;
+        is_untyped(column) ? bytes % kSize == 0 && bytes > kSize &&
+                                 (kSize == sizeof(float) || !column.forms.front().may_be_floats)
+                           : by_node == nullptr && bytes > kShortList;
     if (has_structs) types.push_back(kSize == sizeof(float) ? Numbers::float32 : Numbers::float64);
   });
   return types;
@@ -574,9 +575,11 @@ InputChange PresentInputs::change_in_fields(const std::vector<StructuredInput>& 
     bool is_same = false;
     for (const InputForm& form : then.column.forms) {
       is_same |= has_form(*column, form);
-      for (const InputForm& now : column->forms)
+      for (const InputForm& now : column->forms) {
+        const auto [surer, order] = std::minmax(form.order, now.order);
         is_comparable |=
-            std::min(form.order, now.order) >= InputForm::kByNode && form.bytes == now.bytes;
+            surer > InputForm::kByRank && order >= InputForm::kByNode && form.bytes == now.bytes;
+      }
     }
     if (is_same || !is_comparable) continue;
     const Kind kind = is_untyped(*column) || !in_same_places ? kAsFloats : kCertain;
@@ -597,7 +600,8 @@ void PresentInputs::seek_fields(std::vector<StructuredInput>& stored) const {
             return one.name == input.name && column_like(one.column, input) == &column;
           }))
         continue;
-      StructuredInput& found = stored.emplace_back(input.name, column, summaries_.boxes);
+      StructuredInput& found =
+          stored.emplace_back(StructuredInput{input.name, column, summaries_.boxes});
       for (const Numbers type : types_of_fields(column, largest_array(*state_))) {
         Columns columns(readers_.at(input.name)());
         auto fields = find_far_fields(*comm_, {columns.values_of(*comm_, column).bytes, type});

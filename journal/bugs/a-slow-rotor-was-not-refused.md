@@ -8,9 +8,9 @@
 
 **Fix.** If the bits of a step do not repeat, [it is taken again with other calls between](../local-differences.md). Six steps of a `step(n)` are tried so, at the run's own size.
 
-Three variants of that rotor still gave 0, with traces that were 5%, 2% and 0.8% off: one acted only in steps 50 to 69, one in every seventh step, and one was five times as slow and began in step 130.
+Another model tester's `brief_unprotected_state_passes` still gave 0. So did three variants of the first rotor, with traces that were 5%, 2% and 0.8% off: one acted only in steps 50 to 69, one in every seventh step, and one was five times as slow and began in step 130.
 So the first step that is found bent is tried too, and the last whose bits did not repeat in the sweep. Of the calls between, 24 now have the run's size, since a gentle state hardly drives a rotor. That costs a sweep one more reduction.
 
-**Left.** Bent steps are not sought if the inputs are declared. A rotor that only a large state drives, and only between the six steps, then passes: `brief_unprotected_state_passes`. A second sweep at the run's size would see it. That was not built, since it adds a test step for each step of every `step(n)`.
+**Left.** Bent steps are not sought if the inputs are declared. A rotor that only a large state drives, and only between the six steps, then passes: `brief_state_passes_with_declared_inputs`. A second sweep at the run's size would see it. That was not built, since it adds a test step for each step of every `step(n)`.
 
 **Test.** `test_a_slow_rotor_that_is_not_protected_is_refused` and `test_so_is_one_that_acts_only_in_a_few_steps`.

@@ -19,17 +19,25 @@ constexpr double kShare = 1e-3;
 /// A double that changes by a float's round-off moves that float by a factor of 2^32 or more.
 constexpr double kWidestField = 0x1p30;
 constexpr double kLargestEdit = 0x1p24;
+/// Whole numbers under 2^23 are read as denormal floats, which are multiples of this.
+constexpr double kOne = 0x1p-149;
+/// The low half of a double that should be round may have so much round-off.
+constexpr double kLastDigits = 16 * kOne;
 
 std::int64_t count_of(const InputPart& values) {
-  return std::ssize(values.bytes) / (values.numbers == Numbers::float32 ? 4 : 8);
+  return std::ssize(values.bytes) / (values.numbers == Numbers::float64 ? 8 : 4);
 }
 
+/// A real that has underflowed is in no field, and counts as infinite.
 double value_at(const InputPart& values, std::int64_t place) {
   const auto read = [&](auto value) -> double {
     std::memcpy(&value, &values.bytes[place * sizeof value], sizeof value);
     return value;
   };
-  return values.numbers == Numbers::float32 ? read(float{}) : read(double{});
+  if (values.numbers == Numbers::unknown && read(std::uint32_t{}) * kOne < FLT_MIN)
+    return read(std::uint32_t{}) * kOne;
+  const double value = values.numbers == Numbers::float64 ? read(double{}) : read(float{});
+  return value != 0 && std::abs(value) < FLT_MIN ? HUGE_VAL : value;
 }
 
 /// The ends of each lane's values, but for zeros. A lane is the same value of each struct.
@@ -39,8 +47,7 @@ class Extremes {
 
   void add(std::int64_t lane, double value) {
     if (value == 0) return;
-    // Whole numbers that are read as real are denormal, and no field either.
-    if (!(std::abs(value) >= FLT_MIN && std::abs(value) <= FLT_MAX)) return rule_out(lane);
+    if (!(std::abs(value) <= FLT_MAX)) return rule_out(lane);
     ends_[2 * lane] = std::max(ends_[2 * lane], -value);
     ends_[2 * lane + 1] = std::max(ends_[2 * lane + 1], value);
   }
@@ -144,6 +151,13 @@ bool has_edited_field(const comm::Communicator& comm, const InputPart& values,
     if (then.lane < 0 || then.lane >= stored.lanes || !all.extremes.is_field(then.lane))
       return false;
     const FarFields::Field now = all.field(then.lane);
+    // Whole numbers have no round-off, but may be a box's indices.
+    if (then.range.low > 0 && then.range.high < FLT_MIN) {
+      const bool may_be_digits = stored.lanes % 2 == 0 && then.lane % 2 == 0 &&
+                                 std::max(then.range.high, now.range.high) <= kLastDigits;
+      return in_same_places && !may_be_digits && now.range.high < FLT_MIN &&
+             std::abs(now.sum - then.sum) > 1e-12 * then.norm;
+    }
     const auto ends_are_within = [&](double factor) {
       return is_within(factor, then.range.low, now.range.low) &&
              is_within(factor, then.range.high, now.range.high);

@@ -10,7 +10,7 @@
 
 namespace sbx::run {
 
-/// Each rank's values begin with a struct. They are read as the real type that they name.
+/// Each rank's values begin with a struct. Those of no type are read as floats or whole numbers.
 FarFields find_far_fields(const comm::Communicator& comm, const InputPart& values);
 
 /// Whether the `values` have one of those fields with an edit. The sums count only if they lie

@@ -407,7 +407,8 @@ std::vector<Numbers> types_of_fields(const InputColumn& column, const Part* arra
         is_untyped(column) ? bytes % kSize == 0 && bytes > kSize &&
                                  (kSize == sizeof(float) || !column.forms.front().may_be_floats)
                            : by_node == nullptr && bytes > kShortList;
-    if (has_structs) types.push_back(kSize == sizeof(float) ? Numbers::float32 : Numbers::float64);
+    if (has_structs)
+      types.push_back(kSize == sizeof(float) ? Numbers{column.numbers} : Numbers::float64);
   });
   return types;
 }

@@ -253,6 +253,18 @@ def test_so_does_a_field_in_a_unit_far_from_1(tmp_path: Path) -> None:
             assert "has other values" in said, (number, places, factor, ranks)
         cells["f0"] = rounded(cells["f0"])
         assert not start(solve, folder, 2, cells, is_typed, **named), ("rounded", number)
+    for number, layout in enumerate(("f4,i4", "i4,f4", "f8,i2,i2,f4", "f4,f4,i4")):
+        cells = np.zeros(100, layout)
+        for name in cells.dtype.names:
+            cells[name] = np.linspace(5, 40, 100) / 1.0371
+        whole = "f" + str([part[0] for part in layout.split(",")].index("i"))
+        assert not start(solve, f"i{number}", 1, cells, **named)
+        edited = cells.copy()
+        edited[whole][33] += 1
+        assert "has other values" in start(solve, f"i{number}", 2, edited, **named), layout
+        real = "f1" if whole == "f0" else "f0"
+        cells[real] = rounded(cells[real])
+        assert not start(solve, f"i{number}", 2, cells, **named), ("rounded", layout)
     # The low half of a double that is the same in all cells looks like such a field.
     for number, size in enumerate(np.float32([0.3, 1.7, 2e3, 5e-4, 77, 0.011])):
         cells = np.zeros(100, "f8,f8")

@@ -83,7 +83,7 @@ It is nested loops that load a state, read its energy after some steps, and deci
 | **Log the readings, and begin again from the top** | Chosen. The tests are unchanged, and a logged reading costs nothing |
 
 Each loaded state is a *leg*. The replay judges by this start's room, which a lossy restore has narrowed. If it then asks for a reading that a leg lacks, and that leg's state is gone, the leg is taken anew as a whole.
-A leg of under 16 steps is saved with no test state, which would make the main job's checkpoint about 3.7 times as large. The balance asks for no save that is not due, so a short one costs what it did. It has lost a reduction for each leg.
+A leg of under 16 steps is saved with no test state, which would make the main job's checkpoint about 3.7 times as large, unless it [has been paused before](bugs/a-verdict-only-saved.md). The balance asks for no save that is not due, so a short one costs what it did. It has lost a reduction for each leg.
 
 ## Other boxes
 

@@ -7,4 +7,9 @@ Eight starts in a row got no further in a verdict of 13 s than that.
 
 **Fix.** Before a start's first save, an audit or a verdict gets half the time that the restore took. That is halved for each of the latest starts that saved nothing.
 
-**Test.** `Interval.GivesAnAuditHalfTheTimeOfItsRestoreBeforeItsFirstSave`, and `lab/nodes`. **Cost.** A failure may lose that many more test steps.
+The balance then showed a second cause. A leg of under 16 steps was saved with no test state, so a save in its middle kept nothing. With 13 to 16 test steps a start, ten starts did not end a verdict of 42.
+Now a leg that is paused for the second time is saved with its state.
+
+**Tests.** `Interval.GivesAnAuditHalfTheTimeOfItsRestoreBeforeItsFirstSave`, and `test_a_short_leg_that_is_paused_again_is_saved_with_its_state`.
+
+**Cost.** A failure may lose that many more test steps. The save of such a leg is twice as large as one without, or more.

@@ -49,7 +49,8 @@ def note(step):
 
 try:
     with sbx.Run(comm, steps=steps, compress="always", progress=False, validated=bool(faint),
-                 checkpoint_folder=sys.argv[1] + "/out") as run:
+                 checkpoint_folder=sys.argv[1] + "/out",
+                 checkpoint_every_steps=job.get("every", 0)) as run:
         there = run.plan_transpose(u.dtype, rows, columns)
         back = run.plan_reverse(there)
         run.protect_field("u", u, (N, 1, N), rows)
@@ -101,3 +102,14 @@ def test_a_pass_that_must_not_count_fails_on_other_boxes(tmp_path: Path,
     end = finish(tmp_path, job, 250)
     assert end["given_up"] >= job["steps"] and end["starts"] >= 2
     assert "faint" in job or "errors gain energy" in end["why_exact"]
+
+
+def test_a_short_leg_that_is_paused_again_is_saved_with_its_state(tmp_path: Path) -> None:
+    """Or a job whose starts are shorter than the leg would save for ever, and get no further."""
+    job = BALANCE | {"steps": 300, "every": 2, "life": -1}
+    mpirun([PYTHON, "-c", PROGRAM, str(tmp_path), json.dumps(job)], (1, 1))
+    events = map(json.loads, (tmp_path / "m0/events.jsonl").read_text().splitlines())
+    sizes = [event["bytes_raw"] for event in events
+             if event["event"] == "checkpoint_saved" and event["step"] == job["steps"]]
+    # Five of these saves come before any leg has the 16 steps that make it a long one.
+    assert max(sizes[:6]) > 1.5 * sizes[0], sizes

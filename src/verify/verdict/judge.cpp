@@ -102,6 +102,7 @@ bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
     const base::Stopwatch watch;
     Outcome outcome = Outcome::paused;
     const auto test = [&](Trial& trial) {
+      const std::uint64_t last_paused_leg = stored_.balance.in_arrays;
       take_up_test_state(trial, run.findings->amplitude);
       LegLog& balance = stored_.balance;
       const auto pause = [&] {
@@ -114,9 +115,10 @@ bool Judge::judge(std::int64_t step, Checks& checks, LossyRun run,
             std::max<std::int64_t>(run.steps * 5 / 4 - stored_.progress.age, 0));
       };
       outcome = try_tiers(trial, run, stored_.progress, balance, pause);
-      // A test state makes a save several times as large, and most legs take only a few steps.
+      // A test state makes a save several times as large, and most legs take only a few steps. But
+      // no start may last for all the steps of one that has been paused before.
       if (outcome == Outcome::paused)
-        held_.hold(balance.in_arrays == 0 ||
+        held_.hold(balance.in_arrays == 0 || balance.in_arrays == last_paused_leg ||
                    std::cmp_greater_equal(balance.steps_in_arrays(), kStepsInAStage));
       stored_.extra_steps += trial.steps_taken();
     };

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from tests.checkpoint.folders import PRELUDE, exported, preload, start
-from tests.support.mpirun import BUILD, PYTHON, Command, declared, needs_open_mpi, run
+from tests.support.mpirun import BUILD, MPIEXEC, PYTHON, Command, declared, needs_open_mpi, run
 from tests.wave.solver import small_shot, solve, start as start_wave, wait, write_run
 
 pytestmark = needs_open_mpi
@@ -89,6 +89,26 @@ def test_a_restart_goes_on_with_the_last_test(tmp_path: Path,
     piece.write_bytes(bytes(len(whole)))
     assert reads("a", 3) and max(tmp_path.glob("archives/shot/**/*.piece")).read_bytes() == whole
     assert reads("b", 1)
+
+
+def test_a_job_reads_an_earlier_jobs_result_once(tmp_path: Path,
+                                                 monkeypatch: pytest.MonkeyPatch) -> None:
+    """Each start dies after the run's end, as while it writes its output."""
+    start(SHOTS, tmp_path, "shot")
+    preload(tmp_path, monkeypatch, SLOW_ARCHIVE)
+    dies = SHOTS + """
+    import os
+    comm.Barrier()
+    if comm.rank == 0:
+        with open("readings", "a") as readings:
+            readings.write(str(int(Path("read").exists())))
+        Path("read").unlink(missing_ok=True)
+        if len(Path("readings").read_text()) < 4:
+            os.kill(os.getpid(), 9)
+    comm.Barrier()"""
+    run([BUILD / "bin/sbx", "supervise", "--", MPIEXEC, "-n", "2", "env", "SBX_MACHINE=m0",
+         PYTHON, "-c", PRELUDE + dies, tmp_path, "shot"])
+    assert (tmp_path / "readings").read_text() == "1100"
 
 
 def test_a_restart_goes_on_with_the_test_of_a_stop(tmp_path: Path,

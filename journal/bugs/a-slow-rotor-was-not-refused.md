@@ -13,4 +13,7 @@ So the first step that is found bent is tried too, and the last whose bits did n
 
 **Left.** Bent steps are not sought if the inputs are declared. A rotor that only a large state drives, and only between the six steps, then passes: `brief_state_passes_with_declared_inputs`. A second sweep at the run's size would see it. That was not built, since it adds a test step for each step of every `step(n)`.
 
+**A latch** passed even so, as a model tester showed by `test_steps_trip_an_unprotected_latch`. A loud probe broke a bond for good, so every later replay agreed, and the trace was 16% off.
+The checks now end with a loud local step, and take the ladder's lowest rung once more. That costs an affine solver one real and one local step, and one sum. A flag that acts only in later steps is not seen so. Its test is `test_so_is_a_flag_that_a_test_step_sets_for_good`.
+
 **Test.** `test_a_slow_rotor_that_is_not_protected_is_refused` and `test_so_is_one_that_acts_only_in_a_few_steps`.

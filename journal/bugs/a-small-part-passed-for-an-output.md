@@ -6,8 +6,9 @@
 
 **Cause.** An array counted as an output, which need not be linear, if noise in it moved the others by under 1e-5 of their whole norm.
 
-**Fix.** Noise in an output must leave every bit of the other arrays as it was. If the step does not repeat its own bits, each value is held to the scatter of a repeat.
+**Fix.** Noise in an output must leave every bit of the other arrays as it was. If it does not, each value is held to round-off, and to the scatter of a repeat.
+At first one repeat with equal bits proved that the array was read. Sums that race repeat by luck, so sound runs were made exact, as a model tester showed by `racing_sums_make_an_output_nonlinear`.
 
-**Cost.** Two passes and one sum for each output. An array that changes another's bits but not its norm takes one more test step, or three if the step does not repeat.
+**Cost.** Two passes and one sum for each output. An array that changes another's bits but not its norm takes three more test steps.
 
 **Test.** `test_an_array_that_pushes_one_node_is_no_output`.

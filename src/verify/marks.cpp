@@ -41,16 +41,25 @@ std::optional<std::int64_t> Marks::departure(const comm::Communicator& comm, con
   return first_beyond(comm, other, [=](std::int64_t /*mark*/) { return harmless; });
 }
 
-// The scattered sum's scale is for a change of all nodes, so a few could change by far more. It
-// gets the harmless share only as far as the plain sum shows that all have, or for a few last
-// digits.
+// The scattered sum's scale is for a change of all nodes, so a few could change by far more. A
+// model's round-off moves many tiles. If few have moved, that sum gets one deviation of the
+// harmless share, a few last digits, and as much as the plain sum shows of all nodes.
 std::optional<std::int64_t> Marks::departure_of_levels(const comm::Communicator& comm,
                                                        const Marks& other, double harmless) const {
+  constexpr std::int64_t kFewTiles = 4;
+  std::int64_t moved = 0;
+  for (std::int64_t first = 0; first < std::ssize(numbers_); first += numbers_each_) {
+    bool has_moved = false;
+    for (auto i = first; i < first + numbers_each_; i += kNumbersInAMark)
+      has_moved |= differ(numbers_[i], other.numbers_[i], numbers_[i + 1] + other.numbers_[i + 1]);
+    moved += has_moved ? 1 : 0;
+  }
+  const bool is_local = comm.all_reduce(moved, MPI_SUM) <= std::max(kFewTiles, portion_.total / 16);
   return first_beyond(comm, other, [&](std::int64_t i) {
-    if (i / kNumbersInAMark % 2 != 0) return harmless;
+    if (!is_local || i / kNumbersInAMark % 2 != 0) return harmless;
     const std::int64_t plain = i + kNumbersInAMark;
     const double of_all = std::abs(numbers_[plain] - other.numbers_[plain]) / numbers_[plain + 2];
-    return std::fmin(harmless, 4 * kLastDigit + of_all);
+    return std::fmin(harmless, harmless / kSigmas + 4 * kLastDigit + of_all);
   });
 }
 

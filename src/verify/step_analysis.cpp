@@ -57,6 +57,7 @@ class StepAnalysis {
       });
     }
     if (can_follow()) trial_->exchanger().aside([this] { require_no_memory(); });
+    if (can_follow()) trial_->exchanger().aside([this] { require_no_latch(); });
     if (!linear_ || !findings_->why_exact.empty()) signature_.silence = {};
     return std::move(signature_);
   }
@@ -158,6 +159,15 @@ class StepAnalysis {
     }
     suspect = trial_->subject().comm->all_reduce(suspect, MPI_MAX);
     if (suspect >= 0) checks_.require_no_memory(suspect, amplitude);
+  }
+
+  // The checks to come have probes as loud as this one.
+  void require_no_latch() {
+    if (linear_ && (has_swept_ || signature_.amplitudes_suffice)) {
+      local_.load_probe(local_.loud());
+      local_.locally(local_.loud(), [this] { trial_->step(identity_->typical_step); });
+    }
+    checks_.require_first_answer();
   }
 
   void write_recipe() {

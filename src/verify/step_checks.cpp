@@ -80,9 +80,12 @@ Sketch StepChecks::take_typical_answer(Rung* rung) {
   trial_->step(identity_->typical_step);
   Sketch answer = 1 / identity_->amplitude * (state_->sketch() - source_);
   if (rung != nullptr) local_bends_.value().measure(*rung);
+  const std::uint64_t bits = state_->digest();
   open_passed_stages();
   take_samples();
   typical_answer_ = take_tiles(identity_->typical_step);
+  if (!first_answer_ || first_answer_->amplitude != identity_->amplitude)
+    first_answer_ = {identity_->amplitude, bits, typical_answer_->sums()};
   return answer;
 }
 
@@ -174,6 +177,20 @@ void StepChecks::require_no_memory(std::int64_t n, std::optional<double> amplitu
     for (int call = 0; call < kCallsBetween; ++call)
       call < 3 * kCallsBetween / 4 ? take() : gently();
   });
+}
+
+// A flag that a loud probe has set stays so, and the step then repeats itself. An iteration that
+// begins at its last answer forgets a loud one in a call.
+void StepChecks::require_first_answer() {
+  if (!first_answer_) return;
+  load_probe(identity_->amplitude);
+  trial_->step(identity_->typical_step);
+  if (trial_->subject().comm->all(state_->digest() == first_answer_->bits)) return;
+  const double share = std::max(round_off_share(trial_->subject().precision),
+                                repeats_bits_ ? kRouteShare : 4 * kReplayShare);
+  const auto arrays = answer(identity_->typical_step).departures(first_answer_->sums, share);
+  if (std::ranges::any_of(arrays, [this](auto array) { return findings_->shares[array] > 0; }))
+    refuse_hidden_state();
 }
 
 void StepChecks::require_same_values(const std::function<void()>& take,
@@ -595,7 +612,7 @@ bool StepChecks::is_sampled(std::size_t array) {
 }
 
 // A push on a few nodes is lost in the norm of a large grid. But an array that nothing reads leaves
-// all bits of the others as they were, unless the step does not repeat them.
+// all bits of the others as they were, but for round-off that does not repeat.
 bool StepChecks::matters(std::size_t array) {
   if (findings_->shares[array] > 0 || (*state_)[array].constant) return true;
   if (findings_->outputs[array] != 0) return false;
@@ -605,7 +622,6 @@ bool StepChecks::matters(std::size_t array) {
     digests[array] = 0;
     return digests;
   };
-  const comm::Communicator& comm = *trial_->subject().comm;
   const auto plain_bits = others_after(0);
   const Sketch plain = state_->sketch();
   const double size = 1 + plain.norm(array);
@@ -614,15 +630,14 @@ bool StepChecks::matters(std::size_t array) {
   for (std::size_t other = 0; other < state_->size(); ++other) {
     if (other != array && change.misfit(other) > kReplayShare) return true;
   }
-  if (!comm.all(has_own_bits) &&
-      (comm.all(others_after(0) == plain_bits) || moves_a_value(array, size)))
-    return true;
+  if (!trial_->subject().comm->all(has_own_bits) && moves_a_value(array, size)) return true;
   findings_->outputs[array] = 1;
   return false;
 }
 
 bool StepChecks::moves_a_value(std::size_t array, double size) {
   constexpr double kOverTheScatter = 16;
+  step_with_noise_in(array, 0);
   const std::vector<double> largest = state_->largest();
   const StateCopy plain = trial_->copy_state();
   const auto apart_after = [&](double noise) {
@@ -632,7 +647,9 @@ bool StepChecks::moves_a_value(std::size_t array, double size) {
   };
   const std::vector<double> scatter = apart_after(0);
   const std::vector<double> apart = apart_after(size);
-  const double share = std::max(round_off_share(trial_->subject().precision), kReplayShare);
+  const bool repeats = repeats_bits_ && std::ranges::max(scatter) == 0;
+  const double share =
+      std::max(round_off_share(trial_->subject().precision), repeats ? 0 : kReplayShare);
   for (std::size_t other = 0; other < apart.size(); ++other) {
     if (other != array && apart[other] > share * largest[other] + kOverTheScatter * scatter[other])
       return true;

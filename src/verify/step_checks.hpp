@@ -54,6 +54,8 @@ class StepChecks {
   [[nodiscard]] bool repeats_bits() const { return repeats_bits_; }
   /// Takes step `n` twice, from a probe or else from the gentle state, with other calls between.
   void require_no_memory(std::int64_t n, std::optional<double> amplitude);
+  /// After louder probes: the lowest rung must have the answer that it had before them.
+  void require_first_answer();
   /// In place of all these, if the identity is complete and only answers are wanted.
   void resume();
 
@@ -90,8 +92,7 @@ class StepChecks {
   void open_passed_stages();
   /// The typical step, from the gentle state with noise of this `size` in one array.
   void step_with_noise_in(std::size_t array, double size);
-  /// Whether that noise moves a value of another array by more than a repeated step does. The
-  /// arrays hold the result with no noise.
+  /// Whether that noise moves a value of another array by more than a repeated step does.
   bool moves_a_value(std::size_t array, double size);
   /// With the start's constants.
   void load_probe(double amplitude);
@@ -136,6 +137,13 @@ class StepChecks {
   Sketch samples_of_source_;
   std::optional<Sketch> samples_;
   std::optional<Tiles> typical_answer_;
+  /// This rank's part of that on the first ladder, which may have changed the step for the next.
+  struct FirstAnswer {
+    double amplitude;
+    std::uint64_t bits;
+    std::vector<double> sums;
+  };
+  std::optional<FirstAnswer> first_answer_;
   std::optional<LocalBends> local_bends_;
   bool repeats_bits_ = true;
   double top_rung_ = 0;

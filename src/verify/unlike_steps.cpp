@@ -54,7 +54,13 @@ std::optional<TileTable> mark_unlike_steps(Trial& trial, const Signature& signat
     if (kinds.insert(kind_of(answer.sum)).second) firsts.push_back(n);
     ++n;
   }
-  identity.tiled_steps = spread(firsts, kMostKinds);
+  const auto& answers = signature.of_sweep.value().answers;
+  const auto is_typical = [&](std::int64_t n) {
+    return kind_of(answers[n].sum) == kind_of(answers[identity.typical_step].sum);
+  };
+  std::erase_if(firsts, is_typical);
+  identity.tiled_steps = spread(firsts, kMostKinds - 1);
+  identity.tiled_steps.insert(identity.tiled_steps.begin(), identity.typical_step);
   trial.subject().comm->broadcast(identity.tiled_steps, 0);
   TileTable table(trial.subject(), kField, identity.tiled_steps.size());
   for (std::size_t column = 0; column < identity.tiled_steps.size(); ++column) {
@@ -68,7 +74,9 @@ std::optional<TileTable> mark_unlike_steps(Trial& trial, const Signature& signat
 StoredUnlikeSteps::StoredUnlikeSteps(const Subject& subject, const Identity& stored,
                                      const Signature& signature)
     : stored_(&stored), signature_(&signature) {
-  if (stored.tiled_steps.empty() || !has_linear_sweep(signature)) return;
+  if (stored.tiled_steps.empty() || stored.tiled_steps[0] >= subject.last_step ||
+      !has_linear_sweep(signature))
+    return;
   const auto sums = recall_steps(subject, stored);
   const auto then = std::span(sums).last(sums.size() / 2);
   const auto& now = signature.of_sweep.value().answers;
@@ -91,29 +99,35 @@ StoredUnlikeSteps::StoredUnlikeSteps(const Subject& subject, const Identity& sto
     table_.emplace(subject, kField, stored.tiled_steps.size()).recall(*subject.checkpointer);
 }
 
-// A tile may differ by the last digits of its coefficients, and by the round-off that a twin shows.
+// The solver's signature holds the typical step, with the round-off of its model. What another step
+// does beyond that may differ only by its own last digits, and by the round-off that a twin shows.
 // Only the arrays with energy tell the kinds apart.
 std::optional<std::int64_t> StoredUnlikeSteps::departure(Trial& trial) {
-  const comm::Communicator& comm = *trial.subject().comm;
+  const Subject& subject = trial.subject();
   const auto& roles = signature_->recipe.value().outputs;
+  const double share = std::clamp(subject.tolerance / 4 / static_cast<double>(subject.last_step),
+                                  10 * kLastDigit, kInputShare);
+  const auto typical = answer_of(trial, *signature_, *stored_, stored_->tiled_steps[0]).sums();
   for (const auto [n, column] : suspects_) {
     const Tiles answer = answer_of(trial, *signature_, *stored_, n);
     const auto has_odd_tile = [&, stored = column](const Tiles* round_off) {
       bool has = false;
       for (std::size_t tile = 0; const Projection& now : answer.projections()) {
         const double noise = round_off != nullptr ? round_off->projections()[tile].squares : 0;
+        const double of_model = typical[tile] - table_.value().at(tile, 0);
+        const double then = table_.value().at(tile, stored);
+        const double most = share * std::sqrt(now.squares) + kSigmas * std::sqrt(2 * noise);
         has |= roles[answer.array_at(tile)] == 0 &&
-               differ(now.sum, table_.value().at(tile, stored),
-                      kInputShare * std::sqrt(now.squares) + kSigmas * std::sqrt(noise));
+               differ(now.sum, then + of_model, most + std::abs(of_model));
         ++tile;
       }
-      return comm.any(has);
+      return subject.comm->any(has);
     };
     if (!has_odd_tile(nullptr)) continue;
     const StateCopy first = trial.copy_state();
     std::ignore = answer_of(trial, *signature_, *stored_, n, kTwinSize);
     first.add_to_state(-1);
-    const Tiles round_off(comm, trial.state(), 1, std::vector<double>(roles.size()));
+    const Tiles round_off(*subject.comm, trial.state(), 1, std::vector<double>(roles.size()));
     if (has_odd_tile(&round_off)) return n;
   }
   return {};

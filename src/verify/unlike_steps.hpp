@@ -13,8 +13,8 @@
 
 namespace sbx::run {
 
-/// Takes one step of each kind, or of 64 of them, and lists those in the identity. There is no
-/// table unless a linear step was swept.
+/// Takes one step of each kind, or of 64 of them, and lists those in the identity, the typical
+/// first. There is no table unless a linear step was swept.
 std::optional<TileTable> mark_unlike_steps(Trial& trial, const Signature& signature,
                                            Identity& identity);
 

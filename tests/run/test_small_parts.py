@@ -10,26 +10,28 @@ from tests.support.mpirun import needs_open_mpi
 pytestmark = needs_open_mpi
 
 
-@pytest.mark.parametrize("shake", [0, 1e-12])
-def test_an_array_that_pushes_one_node_is_no_output(shake: float, tmp_path: Path) -> None:
+@pytest.mark.parametrize("shake", ["0", "1e-12 * np.random.random()", "1e-15 * next(turns)"])
+def test_an_array_that_pushes_one_node_is_no_output(shake: str, tmp_path: Path) -> None:
     check(GRID.replace("SHAPE", "512, 1, 512") + """
+    import itertools
+    turns = itertools.cycle((0, 1))
     def solve(run, rows, where, last, push):
         w = np.cos(np.indices(where[1][1]).sum(0))
         part = np.zeros((int(rows.start == 0), 1, 1))
         site = w[4:4 + len(part), :, 9:10]
         def advance(amplitudes):
             w[...] = np.roll(w, 1, 2)
-            w[7, 0, 7] *= 1 + SHAKE * np.random.random()
+            w[7, 0, 7] *= 1 + SHAKE
             site[...] += push * part
             part[...] = 4 * np.sin(part) + 0.2 * site
         run.protect_field("w", w, *where)
         run.protect_field("part", part, (1, 1, 1), ((0, 0, 0), part.shape))
         run.solve(advance=advance, energy=lambda: float(np.sum(w * w)), last_step=last)
-    for push in (2e-3, 1e-9) if SHAKE == 0 else (2e-3,):
+    for push in (2e-3, 1e-9) if "SHAKE" == "0" else (2e-3,):
         assert not start(solve, f"read{push}", 40, push)
         assert "is not linear" in start(solve, f"read{push}", 41, push)
     for last in 40, 41:
-        assert not start(solve, "output", last, 0)""".replace("SHAKE", str(shake)), tmp_path)
+        assert not start(solve, "output", last, 0)""".replace("SHAKE", shake), tmp_path)
 
 
 # Strings in float32. `act(n, w, image, gate)` is the rest of a step, on the first rank.
@@ -83,6 +85,17 @@ def test_nor_may_one_that_is_open_beside_a_source(tmp_path: Path) -> None:
     assert not start(solve, "out", 50, valve(4, 2.001e-4, always), "constant")""", tmp_path)
 
 
+def test_a_harmless_change_of_the_model_passes_beside_a_later_valve(tmp_path: Path) -> None:
+    check(STRINGS.replace("1024, 1, 512", "64, 1, 128") + """
+    def model(scatter):
+        def act(n, w, image, gate):
+            w[20] *= (0.9 + scatter * np.cos(np.arange(128.0)**2)).astype("f4")
+            valve(4, 1e-2, lambda n, gate: gate)(n, w, image, gate)
+        return act
+    for scatter in 0, 4e-5:
+        assert not start(solve, "out", 50, model(scatter), tolerance=1e-1), scatter""", tmp_path)
+
+
 def test_a_later_step_may_not_bend_a_few_nodes_unseen(tmp_path: Path) -> None:
     check(STRINGS + """
     def drag(n, w, image, gate):
@@ -124,6 +137,18 @@ def test_so_is_one_that_acts_only_in_a_few_steps(drive: str, tmp_path: Path) -> 
             w[9, 9] -= np.float32(0.02) * rotor[0] * (w[9, 9] if "tanh" in "DRIVE" else 1)
     assert "gave two results" in start(solve, "out", 60, act, "step", 1)""".replace("DRIVE", drive),
           tmp_path)
+
+
+@pytest.mark.parametrize("form", ["step", "constant"])
+def test_so_is_a_flag_that_a_test_step_sets_for_good(form: str, tmp_path: Path) -> None:
+    check(STRINGS.replace("1024, 1, 512", "64, 1, 128") + """
+    for strength, first in (3, 1), (1e4, 0), (1e12, 1):
+        is_broken = np.zeros(1, bool)
+        def act(n, w, image, gate):
+            is_broken[0] |= abs(w[9, 9]) > strength
+            w[9, 9] *= np.float32(1 if is_broken[0] else 0.99)
+        assert "gave two results" in start(solve, f"{strength}", 60, act, words[0], first), strength
+    """, tmp_path, form)
 
 
 def test_an_energy_in_float_may_underflow_in_an_onset(tmp_path: Path) -> None:

@@ -25,6 +25,6 @@ The first try at the SEG-Y file only replaced two sines a tap by a complex produ
 **A regression.** Steps of 0.3 had no origin at first, so each stopped job wrote the same snapshots again (`snapshots_of_0_3_never_get_written`, found by a model that tested the fix). A digest of their times now stands in.
 
 **The reading at a run's end.** The script still failed in 0.7, since a run's end read all kept results and heard no stop. It reads them twice after a restore: once as
-the background check of a start ends, and once in `require_results`. The first now gives up as the wall time ends. The second hears any stop between batches, and the roster
-tells the next start where to go on. `test_a_stop_cuts_short_the_last_reading_of_results_and_the_next_job_goes_on` holds that.
-The first reading still begins anew in each start, so the script stays open. Skipping it would let the upkeep trust copies that nothing has read. The second could take its place, if it came first.
+the background check of a start ends, and once in `require_results`. The first now gives up as the wall time ends. The second hears any stop between batches
+(`test_a_stop_cuts_short_the_last_reading_of_results_and_the_next_job_reads_all`).
+Both begin anew in each start, so the script stays open. A note of how far the second had got [let a job give 0 with a lost frame](a-stop-hid-a-lost-frame.md), and was taken out.

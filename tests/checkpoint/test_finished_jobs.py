@@ -126,6 +126,20 @@ def test_a_restart_goes_on_with_the_test_of_a_stop(tmp_path: Path,
     assert not (tmp_path / "read").exists()
 
 
+def test_the_last_test_mends_the_archive_of_a_run_that_is_left_open(tmp_path: Path) -> None:
+    start("""
+    run = open_run("shot", 20, compress="lossless", checkpoint_archive="archives/shot")
+    run.protect_field("u", u, *where)
+    run.solve(**count(u))
+    if comm.rank == 0:
+        piece = max(Path("archives").glob("**/*-step20-*.piece"))
+        piece.write_bytes(bytes(piece.stat().st_size))
+    comm.Barrier()
+    MPI.Finalize()
+    os._exit(0)""", tmp_path)
+    assert archived_step(tmp_path, "archives/shot") == 20
+
+
 def test_an_archive_that_is_back_by_the_jobs_end_fails_nothing(tmp_path: Path) -> None:
     start(SHOTS, tmp_path, "blocked", "mend")
     assert archived_step(tmp_path, "archives/blocked") == 20

@@ -48,7 +48,7 @@ def test_a_stop_reads_its_runs_archive_once(tmp_path: Path,
     assert reads.count(max(reads)) == 1
 
 
-def test_a_stop_cuts_short_the_last_reading_of_results_and_the_next_job_goes_on(
+def test_a_stop_cuts_short_the_last_reading_of_results_and_the_next_job_reads_all(
         tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     """At the run's end, each read of a piece is slow, and sends the signal."""
     program = """
@@ -66,13 +66,16 @@ def test_a_stop_cuts_short_the_last_reading_of_results_and_the_next_job_goes_on(
     def copy_at(path: Path) -> tuple[str, str]:
         return path.parts[-4], path.name
     read: list[set[tuple[str, str]]] = []
-    for code in 75, 75, 0:
+    for code in 75, 0:
+        if code == 0:
+            monkeypatch.undo()
+            preload(tmp_path, monkeypatch, STOPS_IN_READS.replace("kill(getpid(), 10);", ""))
         start(program, tmp_path, "stops", code=code)
         read.append({copy_at(Path(name)) for name in (tmp_path / "reads").read_text().split()})
         (tmp_path / "reads").unlink()
         (tmp_path / "ending").unlink()
     pieces = set(map(copy_at, tmp_path.rglob("*.piece")))
-    assert len(read[0]) < len(pieces) / 2 and len(pieces - set().union(*read)) <= 4
+    assert len(read[0]) < len(pieces) / 2 and len(pieces - read[1]) <= 4
 
 
 def test_a_stop_does_not_hide_a_frame_that_the_last_reading_has_found_lost(

@@ -96,7 +96,7 @@ std::uint32_t version_of(const Manifest& manifest) {
 }
 
 std::uint32_t version_of(const Roster& roster) {
-  if (roster.has_met_loss || roster.has_met_damage || roster.results_of != SetId{}) return 7;
+  if (roster.has_met_loss || roster.has_met_damage) return 7;
   if (!roster.launch.list.empty()) return 6;
   if (!roster.archived_in.empty()) return 5;
   if (!roster.failed.steps.empty()) return 4;
@@ -122,8 +122,6 @@ void visit_additions(Record& record, std::uint32_t version, const auto& visit) {
     if (version >= 6) visit(record.launch);
     if (version >= 7) visit(record.has_met_loss);
     if (version >= 7) visit(record.has_met_damage);
-    if (version >= 7) visit(record.results_of);
-    if (version >= 7) visit(record.results_read_to);
   } else if constexpr (std::derived_from<Record, Reached>) {
     if (version >= 2) visit(record.versions);
     if (version >= 2) visit(record.born_ns);

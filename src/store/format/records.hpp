@@ -256,10 +256,6 @@ struct Roster {
   bool has_met_loss = false;
   /// A start has met a bad copy, and none has read all frames since. From format 7 on.
   bool has_met_damage = false;
-  /// A stop has cut short the reading at the end of this checkpoint's run, after this set. The next
-  /// start goes on from there. From format 7 on.
-  SetId results_of{};
-  SetId results_read_to{};
 
   static auto fields(auto& s) { return std::tie(s.start, s.groups); }
 };

@@ -32,6 +32,6 @@
 - A solver with an array that has no energy stores 8 bytes for each tile of it and sampled step, of which there are under 40.
 - A resume whose sums have other digits takes those steps again, and reads their tiles.
 
-**What is left.** A kind has one sum for each tile, so a change near its limit passes by chance. Among over 64 kinds of step, a local change of only those without tiles is still held to the whole norm. A rotor that acts only between the six sampled steps is [not always seen](bugs/a-slow-rotor-was-not-refused.md).
+**What is left.** A kind has one sum for each tile, so a change near its limit passes by chance: four of ten moves of a valve of 1e-5 did, on 64 nodes. Among over 64 kinds of step, a local change of only those without tiles is still held to the whole norm. A rotor that acts only between the six sampled steps is [not always seen](bugs/a-slow-rotor-was-not-refused.md).
 
-**Tests.** `tests/run/test_small_parts.py`.
+**Tests.** `tests/run/test_small_parts.py`. The script `slight_lasting_valve_moves_unseen` has `test_nor_may_a_slight_one_that_would_add_up_to_the_tolerance`.

@@ -76,6 +76,16 @@ def test_a_valve_that_opens_later_may_not_move(form: str, tmp_path: Path) -> Non
         assert "step 45" in start(solve, "shut", 50, valve(4, 0, later))""", tmp_path, form)
 
 
+def test_nor_may_a_slight_one_that_would_add_up_to_the_tolerance(tmp_path: Path) -> None:
+    check(STRINGS.replace("1024, 1, 512", "256, 1, 128").replace("f4", "f8") + """
+    later = lambda n, gate: gate
+    assert not start(solve, "out", 50, valve(4, 2e-5, later), tolerance=1e-4)
+    said = [start(solve, "out", 50, valve(string, 2e-5, later), tolerance=1e-4)
+            for string in range(8, 128, 12)]
+    assert sum("step 45" in one for one in said) >= 7, said  # A tile's weights may cancel.
+    assert not start(solve, "out", 50, valve(4, 2.01e-5, later), tolerance=1e-4)""", tmp_path)
+
+
 def test_nor_may_one_that_is_open_beside_a_source(tmp_path: Path) -> None:
     check(STRINGS + """
     always = lambda n, gate: 1

@@ -1,6 +1,7 @@
 // When a run saves, and when it stops.
 #include <random>
 
+#include "checkpoint/host/agreement.hpp"
 #include "checkpoint/host/transport.hpp"
 #include "checkpointer_fixture.hpp"
 
@@ -134,6 +135,14 @@ TEST_F(CheckpointerTest, SavesByTheClockAndKeepsOnlyTwo) {
   EXPECT_EQ(kinds[".manifest"], 2);
   EXPECT_EQ(kinds[".piece"], 4);
   EXPECT_EQ(kinds[".draft"], 0);
+}
+
+TEST_F(CheckpointerTest, AllRanksHurryTheirCopiesIfTheFirstSaysSo) {
+  Agreement agreement(world_, 1);
+  for (const bool is_behind : {true, false}) {
+    agreement.propose({.hurry = is_behind && world_.rank() == 0}, 0);
+    EXPECT_EQ(agreement.step().value().hurry, is_behind);
+  }
 }
 
 /// As during a long snapshot: the ranks stay within reach, but no step ends. Paced, the copies

@@ -21,7 +21,7 @@ void Agreement::propose(const Proposal& proposal, double now_s) {
   const auto real = [](auto value) { return static_cast<double>(value); };
   values_ = {real(proposal.save),        real(proposal.stop), real(proposal.halt),
              real(proposal.saved_count), proposal.ratio,      step_s,
-             real(proposal.restart)};
+             real(proposal.restart),     real(proposal.hurry)};
   request_ = comm_->start_all_reduce(std::span(values_), MPI_MAX);
   proposed_s_ = now_s;
   has_saved_ = false;
@@ -33,7 +33,7 @@ std::optional<Proposal> Agreement::step() {
   request_.wait();
   const Proposal agreed{
       values_[0] > 0 && !has_saved_,         values_[1] > 0, values_[6] > 0, values_[2] > 0,
-      static_cast<std::int64_t>(values_[3]), values_[4]};
+      static_cast<std::int64_t>(values_[3]), values_[4],     values_[7] > 0};
   step_s_ = values_[5];
   timed_steps_ += steps_in_proposal_;
   timed_s_ += steps_in_proposal_ * step_s_;

@@ -18,6 +18,7 @@ struct Proposal {
   bool halt = false;
   std::int64_t saved_count = 0;
   double ratio = 0;
+  bool hurry = false;  ///< A save is due, and waits for the copies that are under way.
 };
 
 class Agreement {

@@ -6,6 +6,7 @@
 | --- | --- | --- |
 | `stop_in_the_last_turn_hides_a_lost_archive` | 75 under `mpirun`, though the last test had found a shot unarchived | Only rank 0 had the 70, and the others exited first with 75 |
 | A stop in `tend_stores` | 0, with third copies unmade | Its result was dropped |
+| `stop_in_a_long_last_turn_kills_the_ranks` | 143, if the repair at hand took over 5 s | With no run open, a signal is only put off so long. Now `tend_stores` listens as a run does |
 | A job that only reopens finished runs, with no `MPI_Finalize` | The same, where the launcher allows that | The work was left to a hook that never ran |
 
 **Fix.** The process has one note that such work is left (`note_upkeep`). It is set as the work is put off, and taken back once it is done. While it stands, 0 becomes 75. A failed last test takes it back on every rank.

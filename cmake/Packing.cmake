@@ -32,7 +32,7 @@ set(sbx_long_tests
   history_simulation_test=50
   launch.test_launch_hangs=60
   launch.test_launch_hidden_pages=50
-  launch.test_launch_life=60
+  launch.test_launch_life=80
   launch.test_launch_nodes=70
   launch.test_launch_run=70
   launch.test_launch_runs=80

@@ -29,8 +29,15 @@ A thread of each rank looks ten times a second. Only a *long* call counts, which
 - it has received a message of 1 KiB or more, or a disk has served it;
 - or, on a host that no launcher sees, it has run a little and the process has read something. That is for HDF5 and netCDF.
 
-Inside a step, a call is long only once it has outlasted the last step. So a first step of 86 s on a slow link lives, and a step that repeats its exchanges for ever does not.
+Inside a step, a call is long only once it has outlasted the last step. So a first step of 86 s on a slow link lives.
 The same thread tells a supervisor on another host of any sign, from the disks' threads and `still_working` too.
+
+**A client's exchanges.** Length alone did not tell a loop from work: one late rank makes a call long, and so kept an endless step alive.
+Now an exchange, sum, transform or operator that a client calls can count only the first time for its plan, until a step begins or ends. A loop must repeat one, so it soon falls silent.
+
+- To count none of them, as 0.7 did, would restart that first step of 86 s again.
+- To count only a step's first call would do the same to a step that has several plans.
+- To allow each plan several calls would find a loop later by as many turns.
 
 **Syncs.** A sync shows nothing until it ends, so `PacedWriter` keeps each short. A file's first stretch is 4 KiB for each second of the stall timeout, or 240 KiB.
 Each later one is sized to take a quarter of the timeout, grows at most 16 times, and has at most 16 MiB. The launchers pass the timeout on for that.
@@ -55,4 +62,7 @@ So it is heard between batches, as in the audit's gather, or the work was made s
 - Two more syncs for a file of 4 to 20 MiB, and then one for each 16 MiB. A stream's writes now wait for those, where they waited only at a save.
 - A read has 240 KiB at most.
 - From another host, a line on standard error for each rank in 15 s of work with no step.
-- A client's endless loop outside its step is no longer found if it makes long calls into sbx, such as of a third of a second each.
+- A client's exchange looks itself up in a set, which allocates a node for each plan in each step.
+- A client's endless loop can be found later than in 0.7 by its first call of each plan, if that call is long.
+- As in 0.7, a sound program needs `still_working` if it repeats one plan for a whole timeout without ending a step.
+- An endless loop that keeps sbx planning, reading or writing is not found (`endless_planning_is_no_stall`, which 0.7 fails too).

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/arithmetic.hpp"
+#include "base/clients_exchange.hpp"
 #include "exchange/layout/chunks.hpp"
 #include "exchange/takeover/shapes.hpp"
 #include "preload/step.hpp"
@@ -78,6 +79,7 @@ void Engine::renew_exchanger() {
 }
 
 bool Engine::exchange(const Call& call) {
+  const ClientsExchange repeatable(this);
   const base::DefaultArithmetic arithmetic;
   const auto description = describe(call, settings_.bytes_hold);
   auto [sums] = vote_on(call, description, comm_.rank(), settings_.relative_error > 0);

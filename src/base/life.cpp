@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <atomic>
 #include <ctime>
+#include <set>
+
+#include "base/clients_exchange.hpp"
 
 namespace sbx {
 namespace {
@@ -20,6 +23,8 @@ struct Stretch {
   std::atomic<std::int64_t> long_from = 0;
   clockid_t cpu_clock{};
   Stretch* of_next_thread = nullptr;
+  /// The client's, by object and line, since a step last began or ended. No look reads them.
+  std::set<std::pair<const void*, int>> exchanges;
   // As of the last look.
   std::int64_t seen_number = 0;
   std::chrono::nanoseconds seen_cpu{};
@@ -31,6 +36,7 @@ struct Thread {
   std::int64_t stretches = 0;
   std::int64_t looks_of_last_step = 0;
   bool is_in_step = false;
+  bool is_unwatched = false;
   Stretch* stretch = nullptr;  ///< Never freed, since a look may outlast the thread.
 };
 
@@ -47,13 +53,24 @@ Stretch* list_this_thread() {
   return stretch;
 }
 
+Stretch& stretch_of(Thread& thread) {
+  if (thread.stretch == nullptr) thread.stretch = list_this_thread();
+  return *thread.stretch;
+}
+
 void enter(Thread& thread, const WorkScope::Frame& frame) {
   const bool is_own = frame.work == Work::own;
   const bool was_own = std::exchange(thread.frame, frame).work == Work::own;
   if (is_own == was_own) return;
-  if (thread.stretch == nullptr) thread.stretch = list_this_thread();
-  thread.stretch->long_from.store(frame.long_from, kRelaxed);
-  thread.stretch->number.store(is_own ? ++thread.stretches : 0, kRelaxed);
+  Stretch& stretch = stretch_of(thread);
+  stretch.long_from.store(frame.long_from, kRelaxed);
+  stretch.number.store(is_own ? ++thread.stretches : 0, kRelaxed);
+}
+
+/// Notes the call. Those that sbx itself makes are never repeats, since its loops end.
+bool is_repeat(const void* object, int line) {
+  if (this_thread.frame.work != Work::clients) return false;
+  return !stretch_of(this_thread).exchanges.emplace(object, line).second;
 }
 
 /// The CPU time that a long call has used since the last look, if it is still in the same stretch.
@@ -74,19 +91,21 @@ WorkScope::WorkScope(Work work)
   Thread& thread = this_thread;
   if (work == Work::clients || work == Work::step) {
     thread.is_in_step |= work == Work::step;
+    if (work == Work::step) stretch_of(thread).exchanges.clear();
     enter(thread, {});
     return;
   }
   const auto patience =
       std::max(kLooksOfLongCall, thread.is_in_step ? thread.looks_of_last_step + 1 : 0);
   enter(thread, {work, outer_.is_in_wait || work == Work::wait,
-                 std::min(outer_.long_from, began_ + patience)});
+                 thread.is_unwatched ? INT64_MAX : std::min(outer_.long_from, began_ + patience)});
 }
 
 WorkScope::~WorkScope() {
   Thread& thread = this_thread;
   if (work_ == Work::step) {
     thread.is_in_step = false;
+    stretch_of(thread).exchanges.clear();
     thread.looks_of_last_step = looks.load(kRelaxed) - began_;
   }
   enter(thread, outer_);
@@ -94,6 +113,14 @@ WorkScope::~WorkScope() {
 }
 
 Work WorkScope::current() { return this_thread.frame.work; }
+
+Unwatched::Unwatched(bool holds) : held_(this_thread.is_unwatched) {
+  this_thread.is_unwatched |= holds;
+}
+
+Unwatched::~Unwatched() { this_thread.is_unwatched = held_; }
+
+ClientsExchange::ClientsExchange(const void* object, int line) : repeat_(is_repeat(object, line)) {}
 
 void note_progress() {
   if (looks.load(kRelaxed) >= this_thread.frame.long_from) give_sign_of_life();

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/arithmetic.hpp"
+#include "base/clients_exchange.hpp"
 
 namespace sbx::comm {
 namespace {
@@ -47,8 +48,8 @@ void Threads::run(const std::function<void(int)>& work) {
 }
 
 void Threads::serve(int thread) {
+  const Unwatched unwatched;  // Its work shows on the thread that it helps.
   const base::DefaultArithmetic arithmetic;
-  const WorkScope unwatched(Work::clients);  // Its work shows on the thread that it helps.
   helps = true;
   sigset_t for_others;
   sigfillset(&for_others);

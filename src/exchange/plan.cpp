@@ -1,6 +1,7 @@
 #include "sbx/plan.hpp"
 
 #include "base/arithmetic.hpp"
+#include "base/clients_exchange.hpp"
 #include "exchange/pipeline.hpp"
 
 namespace sbx {
@@ -25,6 +26,7 @@ void Plan<T>::exchange(std::span<const T> from, std::span<T> to) {
 
 template <class T>
 void Plan<T>::start(std::span<const T> from, std::span<T> to) {
+  const ClientsExchange repeatable(this);
   const base::DefaultArithmetic arithmetic;
   const auto listening = pipeline_->errors().listen();
   pipeline_->start(std::as_bytes(from), std::as_writable_bytes(to));
@@ -32,6 +34,7 @@ void Plan<T>::start(std::span<const T> from, std::span<T> to) {
 
 template <class T>
 void Plan<T>::finish() {
+  const ClientsExchange repeatable(this);
   const base::DefaultArithmetic arithmetic;
   const auto listening = pipeline_->errors().listen();
   pipeline_->finish();

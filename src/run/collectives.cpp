@@ -1,5 +1,6 @@
 #include "sbx/collectives.hpp"
 
+#include "base/clients_exchange.hpp"
 #include "comm/communicator.hpp"
 
 namespace sbx {
@@ -11,6 +12,7 @@ struct Collectives::Impl {
   void all_reduce(std::span<T> values, MPI_Op op) const {
     if (op != MPI_SUM && op != MPI_MAX && op != MPI_MIN)
       throw Error(Exit::bad_input, "all_reduce takes only MPI_SUM, MPI_MAX or MPI_MIN");
+    const ClientsExchange repeatable(this);
     comm.start_all_reduce(values, op).wait();
   }
 };
@@ -32,6 +34,7 @@ void Collectives::all_reduce(std::span<std::uint64_t> values, MPI_Op op) const {
 void Collectives::broadcast(std::vector<std::byte>& bytes, int root) const {
   if (root < 0 || root >= impl_->comm.size())
     throw Error(Exit::bad_input, "a broadcast's root must be a rank of its communicator");
+  const ClientsExchange repeatable(this);
   impl_->comm.broadcast(bytes, root);
 }
 

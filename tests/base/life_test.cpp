@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/arithmetic.hpp"
+#include "base/clients_exchange.hpp"
 
 namespace sbx {
 namespace {
@@ -94,6 +95,42 @@ TEST(Life, InAStepIsOnlyACallThatOutlastsTheLastStep) {
   EXPECT_TRUE(step(20));
   EXPECT_FALSE(step(10));
   EXPECT_TRUE(step(30));
+}
+
+/// Whether a slow exchange on `object` shows life by any kind of work.
+bool exchange_counts(const int& object) {
+  const ClientsExchange repeatable(&object);
+  const base::DefaultArithmetic call_into_sbx;
+  return counts(compute) || counts(wait_once) || counts(call_client) || counts(note_progress);
+}
+
+void take_short_step() { const WorkScope step(Work::step); }
+
+TEST(Life, IsNoExchangeThatTheClientRepeats) {
+  const int first = 1;
+  const int second = 2;
+  const auto only_first_calls_count = [&] {
+    EXPECT_TRUE(exchange_counts(first));
+    EXPECT_FALSE(exchange_counts(first));
+    EXPECT_TRUE(exchange_counts(second));
+    EXPECT_FALSE(exchange_counts(first));
+    EXPECT_FALSE(exchange_counts(second));
+  };
+  take_short_step();
+  only_first_calls_count();
+  {
+    const WorkScope step(Work::step);
+    only_first_calls_count();
+  }
+  only_first_calls_count();
+  take_short_step();
+}
+
+TEST(Life, IsAnyExchangeThatSbxRepeats) {
+  const int object = 0;
+  const WorkScope own(Work::own);
+  EXPECT_TRUE(exchange_counts(object));
+  EXPECT_TRUE(exchange_counts(object));
 }
 
 }  // namespace

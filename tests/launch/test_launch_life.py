@@ -122,3 +122,42 @@ def test_a_busy_loop_of_calls_into_sbx_is_a_stall(tmp_path: Path, name: str) -> 
     result = sbx(*launcher(name, tmp_path), PYTHON, "-c", STUCK, tmp_path / "out",
                  env={"PYTHONPATH": str(BUILD / "python")})
     assert result.returncode == 70 and "no progress" in result.stderr
+
+
+# The loop runs in step `at`, or after it, and rank 0 waits long for rank 1 in each of its calls.
+LATE = """
+import sys, time
+import numpy as np
+from mpi4py import MPI
+import sbx
+folder, call, place, at = sys.argv[1:]
+comm, u, v = MPI.COMM_WORLD, np.zeros((4, 8, 8)), np.zeros((4, 8, 8))
+box = sbx.Box((4 * comm.rank, 0, 0), u.shape)
+with sbx.Run(comm, steps=4, compress="off", checkpoint_folder=folder, checkpoint_copies=1,
+             checkpoint_fingerprint="late") as run:
+    run.protect_field("u", u, (8, 8, 8), box)
+    run.no_test_steps()
+    plan = run.plan_transpose(u.dtype, box, sbx.Box((4 - 4 * comm.rank, 0, 0), u.shape))
+    laplacian = run.plan_fft(u.dtype, (8, 8, 8), (1, 1, 1), box).plan_laplacian()
+    calls = {"exchange": lambda: plan.exchange(u, v), "operator": lambda: laplacian.apply([u], [v])}
+    def loop(here, n):
+        while (here, n) == (place, int(at)):
+            time.sleep(0.6 * comm.rank)
+            calls[call]()
+            print("a turn has ended", flush=True)
+    def step(n):
+        np.add(u, 1, out=u)
+        loop("step", n)
+    run.solve(step=step, after_step=lambda n: loop("output", n))
+"""
+
+
+@pytest.mark.parametrize(("name", "call", "place", "step"), [
+    ("node", "exchange", "step", 2), ("node", "operator", "output", 2),
+    ("supervise", "operator", "step", 0)])
+def test_an_endless_loop_of_slow_exchanges_is_a_stall(tmp_path: Path, name: str, call: str,
+                                                      place: str, step: int) -> None:
+    result = sbx(*launcher(name, tmp_path), PYTHON, "-c", LATE, tmp_path / "out", call, place, step,
+                 env={"PYTHONPATH": str(BUILD / "python")})
+    assert result.returncode == 70 and "no progress" in result.stderr
+    assert "a turn has ended" in result.stdout

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "base/arithmetic.hpp"
+#include "base/clients_exchange.hpp"
 #include "comm/wait.hpp"
 
 namespace sbx::exchange {
@@ -187,6 +188,7 @@ bool Takeover::with_repeats(const auto& call, const auto& take) {
 }
 
 bool Takeover::all_to_all(const AllToAll& call) {
+  const ClientsExchange repeatable(this);
   const base::DefaultArithmetic arithmetic;
   return with_repeats(call, [&](bool is_repeat) {
     if (surveyed_step_) {
@@ -200,6 +202,7 @@ bool Takeover::all_to_all(const AllToAll& call) {
 }
 
 bool Takeover::swap(const Swap& call) {
+  const ClientsExchange repeatable(this);
   const base::DefaultArithmetic arithmetic;
   const int peer = members_.at(call.comm_serial).at(call.peer);
   if (listening_) swaps_.note(call, peer);
@@ -207,6 +210,7 @@ bool Takeover::swap(const Swap& call) {
 }
 
 void Takeover::wait(MPI_Request& request) {
+  const ClientsExchange repeatable(this);
   const Waiting waiting(context_->meter);
   comm::wait_until([&] {
     int done = 0;

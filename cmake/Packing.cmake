@@ -44,7 +44,7 @@ set(sbx_long_tests
   release.test_manual_of_0_4=40
   run.test_any_size=110
   run.test_handed_bytes=45
-  stream.test_stream_restarts=50
+  stream.test_stream_restarts=65
   wave.test_model_files=45
   wave.test_model_signs=80
   wave.test_wave_drafts=85

@@ -23,6 +23,6 @@ The first version lacked the test of the sync. A model tester filled a thin volu
 
 **Cost.** One sync for each part, and so for each save. Two `fstat` and up to two small writes for each MiB or second of frames. In the script rank 0 now moves 2 to 4 MB, whatever the movie's length.
 
-**What is left.** It still copies on another host, after a boot, on a disk with no leases, as NFS often is, while a reader has the file open, or if rank 0 died amid a write. Rot in old bytes that no write has made is no longer found by a restart that does not copy.
+**What is left.** It still copies on another host, after a boot, on a disk with no leases, as NFS often is, while a reader has the file open, or if rank 0 died amid a write. [Rot in the old bytes](rot-in-a-stream.md) is found only by the start that finishes the file.
 
 **Tests.** `test_a_restart_goes_on_in_the_same_file`, `test_a_restart_trusts_no_byte_whose_sync_has_failed` and `test_a_restart_mends_an_edit_far_from_the_end`, in `tests/stream/test_stream_restarts.py`.

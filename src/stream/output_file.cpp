@@ -80,6 +80,7 @@ bool OutputFile::go_on_in_old_file(std::int64_t size, std::uint64_t expected) {
     const std::uint64_t sum = sums->empty() ? 0 : sums->back();
     if ((rest.empty() ? sum : base::checksum(rest, sum)) == expected) {
       sums_ = std::move(*sums);
+      unread_blocks_ = std::ssize(sums_);
       synced_size_ = size;
       return true;
     }
@@ -106,6 +107,16 @@ bool OutputFile::take_over(std::int64_t size, std::uint64_t expected) {
   if (to == end && checksum(size) == expected) return true;
   sums_.clear();
   synced_size_ = 0;
+  return false;
+}
+
+bool OutputFile::finds_rot() const {
+  std::vector<std::byte> block(kBlockBytes);
+  for (std::int64_t i = 0; i < unread_blocks_; ++i) {
+    if (read_at(descriptor_, header_bytes_ + i * kBlockBytes, block) != kBlockBytes ||
+        base::checksum(block, i == 0 ? 0 : sums_[i - 1]) != sums_[i])
+      return true;
+  }
   return false;
 }
 

@@ -31,6 +31,10 @@ class OutputFile {
   /// Takes the first bytes of the steps from the old file. Returns whether they have that
   /// checksum.
   bool take_over(std::int64_t size, std::uint64_t expected);
+  /// Whether `take_over` has left some of them unread.
+  [[nodiscard]] bool has_unread_blocks() const { return unread_blocks_ > 0; }
+  /// Reads those, once the file is published. Returns whether the disk has changed or lost any.
+  [[nodiscard]] bool finds_rot() const;
   /// Replaces the old file. With `hands_over`, the next start may go on in this one.
   void publish(bool hands_over);
   void write(std::int64_t offset, std::span<const std::byte> bytes);
@@ -62,6 +66,7 @@ class OutputFile {
   std::int64_t old_end_ = 0;
   std::vector<std::uint64_t> sums_;  ///< Up to each whole block.
   std::int64_t synced_size_ = 0;     ///< Of the steps' bytes.
+  std::int64_t unread_blocks_ = 0;
   Handover handover_;
   bool has_durable_name_ = false;
   std::string failure_;

@@ -28,6 +28,14 @@ FAILING_SYNC = """#include <errno.h>
       return syscall(SYS_fsync, file);
     }
     int fdatasync(int file) { return fsync(file); }"""
+# A disk's own damage leaves the time of a file's last change as it was.
+NO_TIME_OF_CHANGE = """#include <fcntl.h>
+    #include <sys/stat.h>
+    int fstat(int file, struct stat* status) {
+      const int result = fstatat(file, "", status, AT_EMPTY_PATH);
+      status->st_ctim = (struct timespec){0, 0};
+      return result;
+    }"""
 # Each rank is a machine, and they divide the last axis. Every tenth step is saved. In step
 # `kills_at`, rank 0's machine dies with its disk.
 PROGRAM = """if True:
@@ -176,6 +184,28 @@ def test_a_restart_mends_an_edit_far_from_the_end(tmp_path: Path, is_running: bo
             file.seek(2000)
             file.write(b"edit")
     assert go(tmp_path, wide=WIDE) == unbroken(60, WIDE)
+
+
+@pytest.mark.parametrize("stops, place", [([12], 2000), ([12, 32], 2_500_000), ([0], 1_500_000)])
+def test_rot_is_mended_before_the_file_is_whole(tmp_path: Path, stops: list[int],
+                                                place: int) -> None:
+    """The rot comes after the first start, which finishes the run if it has no stop."""
+    if not has_leases(tmp_path):
+        pytest.skip("this disk cannot tell whether a file is open")
+    (tmp_path / "rot.c").write_text(NO_TIME_OF_CHANGE)
+    run(["cc", "-D_GNU_SOURCE", "-shared", "-fPIC", tmp_path / "rot.c", "-o", tmp_path / "rot.so"])
+    movie = tmp_path / "out/film/movie"
+    for number, stop in enumerate([*stops, 0]):
+        mpirun(["env", f"LD_PRELOAD={tmp_path}/rot.so",
+                *command(tmp_path, wide=WIDE, stops_at=stop)], [2 + number % 2], 75 if stop else 0)
+        if number == 0:
+            first = os.open(movie, os.O_PATH)
+            with open(movie, "r+b") as file:
+                file.seek(place)
+                file.write(bytes(512))
+    assert os.path.samestat(os.fstat(first), os.stat(movie))
+    os.close(first)
+    assert movie.read_bytes() == unbroken(60, WIDE)
 
 
 def test_a_restart_trusts_no_byte_whose_sync_has_failed(tmp_path: Path) -> None:

@@ -12,7 +12,7 @@ The room goes first to the saves of the run under way, then to the least copies 
 - Once full disks leave a piece short, `Cluster::withhold_extras` holds for the rest of that start. `Cluster::next_holder`, which every save and repair asks, then gives no piece more than its least.
 - The other runs give up their extra copies, one run at a time, and the piece is tried again after each. This run gives up its own after its next save: those of frames, kept arrays, states and the anchor.
 - A save undoes a repair only when no extra copy is left. It undoes one set, then two, then four.
-- A run that is still short gets another turn after the 1st, 2nd, 4th... save, and at a stop or an end.
+- A run that is still short gets another turn after the 1st, 2nd, 4th... save, and at a stop or an end. A stop waits for that turn, until the wall time is over. With only the time of a save, the tester's script passed once and then failed four times of four.
 
 ## Options
 

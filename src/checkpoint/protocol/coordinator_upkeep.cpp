@@ -87,7 +87,9 @@ Task<bool> Coordinator::complete_other_runs(double most_s, std::function<bool()>
   other_runs_.maintain_behind();
   const double deadline_s = cluster_.world().now_s() + most_s;
   bool has_made_room = false;
-  while (cluster_.world().now_s() < deadline_s && !(gives_up && gives_up())) {
+  // On full disks only required copies are made, and this job's saves may have taken them away.
+  while ((cluster_.world().now_s() < deadline_s || cluster_.withholds_extras()) &&
+         !(gives_up && gives_up())) {
     if (other_runs_.is_at_work()) {
       co_await cluster_.scheduler().sleep(kLookEvery_s);
     } else if (other_runs_.lacks_room() && !std::exchange(has_made_room, true)) {

@@ -54,3 +54,12 @@ Each of the 23 has a file in `bugs/`. Four passed without the whole bug being go
 - `snapshots_hold_up_every_restart` passed at its very limit, with 3 of 6 restarts saving, and `finished_shots_hold_up_every_restart` with 2 of 5 starts. `behind_test` holds the rule, but only in simulation.
 - `generated_code_with_a_new_name_ends_the_restart` passes for the names of variables. A generated function with a new name still ends a restart, and that has neither a script nor a line in the known issues.
 - `chmod_makes_every_start_read_the_survey` is gone, but each start after a `chmod` still reads the snapshots that are in parts. The known issues say so, and no script shows it.
+
+## Scenarios that the whole campaign failed
+
+The campaign ran on 48c44f99 with seed 8. A model that wrote none of the product's changes there replaced these two. Nobody else has checked its replacements yet.
+
+| Test | Change | Is it as strict? |
+| --- | --- | --- |
+| `no_fingerprint_own_restart/*` | It edited the executable, and demanded that the launcher's restart go on. That was the bug of fab1c4bf. It now installs the same bytes again. The new `no_fingerprint_rebuilt_in_its_job/*` keeps the edit, demands 64, puts the old program back, and demands the right answer with no save left behind | Yes. The same four faults run under both, and the second has the old workload |
+| `long_pause/piece_rename`, by three clients or routes | The checker. A replaced rank 0 woke, finished its own copies, and put a manifest in its own store. The second copies had been durable, but its successor had deleted them. The rule for such a late manifest demanded two copies *at one time*, which the sleeper cannot know. Copies that a successor has deleted now count | It passes just that one more order of events. The manifest must still be short of a majority, and no report of the save is excused. With the second copy taken out of the failing record, the checker fails it again |

@@ -73,10 +73,11 @@ def await_loss(trial: Trial, journal: IO[str]) -> str:
 def lose_machines(trial: Trial, lost: list[int]) -> None:
     """Until the job ends. The one that has lasted longest goes, and comes back with an empty disk.
 
-    A restore from the archive and the last test keep their work on one disk, of which the lab loses
-    a thousandth. This would lose a quarter, so there the machine comes back with its disk.
+    That is a quarter of all disks, where the lab loses a thousandth. A restore from the archive and
+    the last test keep their work on one disk, and an audit's saves leave four links no time for
+    repairs. So before the first restore and after the last step, it comes back with its disk.
     """
-    has_run, has_finished = False, False
+    has_run, has_last_step = False, False
     with trial.probe.journal.open() as journal:
         journal.seek(0, os.SEEK_END)
         trial.start()
@@ -85,14 +86,14 @@ def lose_machines(trial: Trial, lost: list[int]) -> None:
             if has_ended(trial.job):
                 return
             has_run |= '"run_started"' in news
-            has_finished |= '"run_finished"' in news
+            has_last_step |= f'"step": {STEPS},' in news
             if busy := sorted({p.machine for p in trial.job.processes()
                                if p.is_rank and p.machine is not None}):
                 trial.expect(len(lost) < MOST_LOSSES, f"no end after {MOST_LOSSES} losses")
                 lost.insert(0, victim := max(busy, key=lambda one: [*lost, one].index(one)))
                 trial.kill(victim)
                 journal.read()
-                if has_run and not has_finished:
+                if has_run and not has_last_step:
                     trial.wipe(victim)
                 if isinstance(trial.job, Nodes):
                     trial.start(victim)

@@ -63,3 +63,6 @@ The campaign ran on 48c44f99 with seed 8. A model that wrote none of the product
 | --- | --- | --- |
 | `no_fingerprint_own_restart/*` | It edited the executable, and demanded that the launcher's restart go on. That was the bug of fab1c4bf. It now installs the same bytes again. The new `no_fingerprint_rebuilt_in_its_job/*` keeps the edit, demands 64, puts the old program back, and demands the right answer with no save left behind | Yes. The same four faults run under both, and the second has the old workload |
 | `long_pause/piece_rename`, by three clients or routes | The checker. A replaced rank 0 woke, finished its own copies, and put a manifest in its own store. The second copies had been durable, but its successor had deleted them. The rule for such a late manifest demanded two copies *at one time*, which the sleeper cannot know. Copies that a successor has deleted now count | It passes just that one more order of events. The manifest must still be short of a majority, and no report of the save is excused. With the second copy taken out of the failing record, the checker fails it again |
+
+The lab's model changed the checker once more. A start copies the manifest of an older save that is on its way to the archive, and the checker took that for a new save with too few copies.
+It now passes such a copy only if that save was sound when it was made, is older than the restart point, and still has every piece somewhere. Nobody else has checked that either.

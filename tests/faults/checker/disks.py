@@ -135,6 +135,8 @@ class Disks:
                     self._require_pieces(SetId.of(name), "archived", in_archive=True)
                 elif name.endswith(".manifest") and self._is_too_late(entry, store, name):
                     self.verdict.counts["manifests after a takeover"] += 1
+                elif name.endswith(".manifest") and self._is_kept_behind(entry, name):
+                    self.verdict.counts["manifests of older saves"] += 1
                 elif name.endswith(".manifest"):
                     self._require_pieces(SetId.of(name), "given a manifest")
                 self.renamed[store].add(name)
@@ -194,6 +196,17 @@ class Disks:
                 and manifests <= start["machines"] // 2
                 and all(f"{checkpoint}-rank{rank}.piece" in self.once_durable
                         for rank in range(start["ranks"])))
+
+    def _is_kept_behind(self, rename: Entry, name: str) -> bool:
+        """A start copies the manifest of an earlier save that is on its way to the archive. That
+        one was judged as it was saved, is no longer the restart point, and is not repaired."""
+        checkpoint, start = SetId.of(name), self.starts[max(self.starts)]
+        return (f"/checkpoints/i{start['incarnation']:06}-" in rename.path
+                and checkpoint.incarnation < start["incarnation"]
+                and checkpoint in self.saved_in_time
+                and any(checkpoint < point for point in self.needed[:1])
+                and all(self.holders[f"{checkpoint}-rank{rank}.piece"]
+                        for rank in range(self.starts[checkpoint.incarnation]["ranks"])))
 
     def _renamed_in(self, name: str) -> set[str]:
         return {store for store, names in self.renamed.items() if name in names}

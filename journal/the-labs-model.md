@@ -18,7 +18,17 @@ None was a loss or a wrong answer. Each kept the job from ending, and each showe
 
 These are single runs with seed 1 and `"fft"`, on seven cores of a host with a load of 80 to 105.
 
-RESULTS
+| | `sbx supervise` | `sbx node` |
+| --- | --- | --- |
+| 0.7 | Gave up with 137 after 48 starts, at step 396 | Was at step 399 after 64 starts, and was ended there. A slightly harsher model gave 70 |
+| Now | **Passed** in 658 s, with 49 machines lost | **Passed** in 1,142 s, with 76 |
+| Its state's error, for a tolerance of 1e-3 | 2.1e-4 | 2.1e-4 |
+| Its first allocation, as a share of the limit | 0.72 | 0.85 |
+
+The pass under `sbx node` was begun before the last change to the model, which spares the disks from the last step on and not from the run's end. A line added to its record switched the wipes off at that step.
+A run of the final code was in its last test after 63 starts when time ran out. 0.7 never reached the steps in which the two differ.
+
+One more run under `sbx supervise`, with wipes up to the run's end, gave 0 and the right answer after 58 losses. Its first allocation took 1.19 of its limit, and it showed [a false alarm of the checker](changed-tests-of-0-8.md).
 
 ## Changes to the model
 
@@ -43,6 +53,7 @@ It is stricter in one way: the first allocation must end with 75, and the second
 - **An archive of 1 to 5 GB/s** is modelled only by `slow_archive_test`. It would need 16 ranks or more here.
 - **An audit on links of 100 MB/s is close to the limit.** A checkpoint with a test state is seven times a step's. With a disk wiped in each period, its restore took 0.4 to 0.8 periods and its save 0.6. Such an audit had not ended after 14 starts. A spare in the lab takes as many bytes on its one link, though the other repairs spread out.
 - **A stop can outlast its limit.** The model reports the ratio, and kills no job there. Its first limit is only about three times a stop, and an end that reads its archive hears no stop meanwhile.
+- **The last test drained three of five nodes.** Four machines' first segments of 1 MiB took longer than a start, so seven starts left no note. It ended on the other two. The lab's segments take a second or so.
 - **No machine is lost while only the nodes work,** since a victim must have ranks.
 - A reading of the archive loses its last wave to each failure, which is up to half of a start's work.
 - A finished copy to the archive counts as a save's time, so the next saves of that start are at least twice that far apart. That was read in the code, and not measured.

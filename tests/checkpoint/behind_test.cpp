@@ -217,6 +217,8 @@ TEST(Behind, NoPieceLacksASecondCopyForWhichThereIsRoom) {
       }
       JobPlan shot = history.plan_of("/a/store");
       shot.saves = 1 + site.below(5);
+      // As in a stop, long after the repair has first met the full disks.
+      if (seed % 2 == 1) std::tie(shot.pause_s, shot.others_s) = std::pair(20, 0.01);
       shot.tends_others = shot.settings.shares_stores = shot.records_end = true;
       Nobody nobody;
       Job job(site, shot, nobody);

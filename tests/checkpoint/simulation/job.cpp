@@ -384,7 +384,7 @@ Task<> Job::work() {
     note("saved " + set_name(newest()->id()));
     observer_.saved(*this, begun_s);
   }
-  auto others = coordinator_->complete_other_runs();
+  auto others = coordinator_->complete_other_runs(plan_.others_s);
   co_await others;
   co_await coordinator_->complete_own_copies();
   co_await coordinator_->rest();

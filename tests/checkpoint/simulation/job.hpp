@@ -49,6 +49,7 @@ struct JobPlan {
   std::int64_t padding_bytes = 0;  ///< In each piece.
   std::int64_t lasting_bytes = 0;  ///< More of it, in those of kept arrays and frames.
   bool tends_others = false;       ///< Behind its steps.
+  double others_s = kUntilHung;    ///< What its end gives them.
   double hung_after_s = 2;
   bool shared_out = false;
   bool cached_names = false;  ///< Every store is on NFS with its default options.

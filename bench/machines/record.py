@@ -84,8 +84,8 @@ def sample_part(file: Path) -> dict[str, object]:
         (length,) = struct.unpack("<8xH", npy.read(10))
         header = ast.literal_eval(npy.read(length).decode())
         value = struct.Struct({"<f4": "<f", "<f8": "<d"}[header["descr"]])
-        places = random.Random(file.name).choices(range(math.prod(header["shape"])),
-                                                  k=SAMPLES_OF_A_PART)
+        size = math.prod(header["shape"])  # A rank may have no box.
+        places = random.Random(file.name).choices(range(size), k=min(SAMPLES_OF_A_PART, size))
         values = [value.unpack(os.pread(npy.fileno(), value.size, 10 + length + value.size * at))[0]
                   for at in places]
     return {"shape": header["shape"], "places": places, "values": values}

@@ -18,6 +18,8 @@ def errors(unpacked: Path, out: Path, reference: Path) -> dict[int, float]:
         values, truths = [], []
         for entry in json.loads(listed.read_text())["parts"]:
             part = parts[entry["file"]]
+            if not part["places"]:
+                continue
             nodes = np.transpose(np.unravel_index(part["places"], part["shape"]))
             truths.append(column[tuple(((nodes + [0, *entry["origin"]]) % column.shape).T)])
             values.append(part["values"])

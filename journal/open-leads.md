@@ -70,3 +70,10 @@ Models that made or tested those fixes read these in the code. None has a script
 - On disks with room for under six states, a later job may leave a kept array with two copies.
 - A tester's `stop_is_not_heard_while_a_shot_mends_the_others` fails again after later fixes: 6 to 8 s, where it had been 38 and 42026222 takes 4. The stop may be waiting for second copies.
 - Twenty small shots now keep 0.35 MB of marks beside their checkpoints, where 0.7 kept 0.13. That fails the limit of the older case `finished_shots_leave_raw_state`.
+
+## From the fixes for large jobs
+
+- `Position::advance` lowers its mark after a fall back, so a job that falls back and saves in turn may restart for ever. Read, not run.
+- `OtherRuns::lies_idle` may shed the extra copies of a job that is between two starts. Read, not run.
+- `sbx-wave` weighs the near field on rank 0 alone, in each start that writes traces. That took 7.6 s for 10,000 receivers, so about 76 s for 100,000.
+- MPICH aborts before 700 finished runs are open at once.

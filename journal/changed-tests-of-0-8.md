@@ -66,3 +66,9 @@ The campaign ran on 48c44f99 with seed 8. A model that wrote none of the product
 
 The lab's model changed the checker once more. A start copies the manifest of an older save that is on its way to the archive, and the checker took that for a new save with too few copies.
 It now passes such a copy only if that save was sound when it was made, is older than the restart point, and still has every piece somewhere. Nobody else has checked that either.
+
+## One more step by whole blocks
+
+`test_only_a_few_probes_of_the_start_go_by_whole_blocks` now expects 6 or 10 such steps, where it expected 5 or 9. It is still an exact count. The step is the one that e46f759d added, to see a flag that a test step has set. It costs a first start about 15 s on 480 machines, by that run's other whole steps.
+
+`test_a_constant_does_not_excuse_a_small_field_that_is_swapped` still demands that the same resume is refused. The message now names the unprotected array's effect, "gave two results", where it said "another problem". No other model has read these two changes.

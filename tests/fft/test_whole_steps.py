@@ -21,5 +21,5 @@ def test_only_a_few_probes_of_the_start_go_by_whole_blocks(
     for line in lines_in(tmp_path):
         if line["event"] == "finished" and line["rank"] == 0:
             uses[line["plan"]] += line["exchanges"]
-    # The lowest rung, the bits, two or six marks, and step 0. No look or save has any.
-    assert max(count for count in uses.values() if count < steps) in (5, 9)
+    # The lowest rung twice, the bits, two or six marks, and step 0. No look or save has any.
+    assert max(count for count in uses.values() if count < steps) in (6, 10)

@@ -57,7 +57,7 @@ def test_a_constant_does_not_excuse_a_small_field_that_is_swapped(tmp_path: Path
             run.solve(lambda n: np.copyto((v, u)[n % 2], 0.9 * (u, v)[n % 2] * wind),
                       lambda: float(np.sum(u * u)), last_step=end)
     start(9)
-    assert "another problem" in refusal(start, 20)""", tmp_path)
+    assert "gave two results" in refusal(start, 20)""", tmp_path)
 
 
 def test_some_modes_and_a_spectrum_over_its_field_stay_on_their_ranks(tmp_path: Path) -> None:
